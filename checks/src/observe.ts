@@ -43,7 +43,8 @@ function deedOfContent(content: Content): Deed {
     case "Home":
       return { kind, server: content.home, hasCard: content.contacts.some((it) => it.kind === "Card") };
     case "Certify":
-      return { kind, user: content.user, keyNumber: content.certificate.number };
+    case "CertifyAtHome":
+      return { kind: "Certify", user: content.user, keyNumber: content.certificate.number };
     case "SetRole":
       return { kind, user: content.user, role: content.role };
     case "Retract":

@@ -100,6 +100,7 @@ function describe(
     case "Decline":
       return [author, " declined a place"];
     case "Certify":
+    case "CertifyAtHome":
       return [people.label(content.user), content.certificate.number ? " replaced their key" : " added a recovery key"];
     case "Upgrade":
       return ["The server moved this stream to a newer format"];

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Client, Keyring, Phrase, parseHint, SecretKey } from "../src/index.js";
+import { Client, type Group, Keyring, Phrase, parseHint, SecretKey } from "../src/index.js";
 import { pinned as transport } from "./resident.js";
 import { cluster } from "./running.js";
 
@@ -94,4 +94,16 @@ test("a replacement after a recovery with no home is not taken for whole", async
   const found = await Client.recover(Keyring.generate().phrase ?? assert.fail(), { transport });
   const { client, groups } = await found.client.replacement([]);
   assert.match(String((await client.announceKeys(groups)).home), /may not be whole/);
+});
+
+test("a group that is over its rate of certificates is not taken for told", { timeout: 120_000 }, async () => {
+  let client = new Client({ key: Keyring.generate(), transport });
+  const { group, session } = await client.join(await cluster.found("Rated"));
+  session.close();
+  await group.leave(group.id);
+  let groups: readonly Group[] = [group];
+  for (let number = 1; number <= 17; number++) {
+    ({ client, groups } = await client.replacement(groups));
+    assert.equal((await client.announceKeys(groups)).groups.size, number > 16 ? 1 : 0);
+  }
 });

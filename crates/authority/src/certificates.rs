@@ -3,9 +3,13 @@
 
 use std::sync::Arc;
 
-use guildhall_machine::history::Stream;
-use guildhall_machine::{Command, Outcome, TenureId};
-use guildhall_protocol::{Ask, ByUser, Certificate, Frame, Operation, PublicKey, Refusal};
+use guildhall_machine::{
+    AdminStep, Command, HomeStep, Outcome, Place, Ruling, ServerOrder, TenureId,
+};
+use guildhall_protocol::{
+    Addressed, Ask, ByUser, Certificate, Content, Frame, Problem, PublicKey, Refusal, Residence,
+    Signature, Signed,
+};
 use guildhall_replica::{Answer, COMMAND_BYTES, Floor, Load, bad_request};
 
 use crate::{Authority, Cut, LocalTenure};
@@ -14,38 +18,70 @@ impl Cut {
     /// Whether `ask` may be answered under its key, and by way of `relay`.
     pub fn check_asker(&self, ask: &Ask, relay: Option<PublicKey>) -> Result<(), Refusal> {
         self.group.check_key(&ask.user, ask.keys())?;
-        // A client takes this answer as the word that its key is the user's here.
-        let lacks_room =
-            |wide: &Arc<Stream>| wide.state().lacks_room_for_key(&ask.user, ask.keys());
-        if ask.operation == Operation::Heads && self.group.group_wide().is_some_and(lacks_room) {
-            return Err(Refusal::TooLarge);
-        }
         self.check_relay(ask.user, relay)
     }
 }
 
 impl LocalTenure {
-    /// Commits `certificate`, whose signatures hold, if it is news to `cut`.
+    /// Commits `certificate`, whose signatures hold, if it is news to `cut`. Its key has named `home`.
     pub(crate) async fn heed(
         &self,
         cut: &Cut,
         (user, certificate): (PublicKey, Option<&Certificate>),
+        home: Option<PublicKey>,
     ) -> Answer<()> {
         match certificate.filter(|it| cut.group.takes_certificate(user, it)) {
             // Boxed, because few requests get this far.
-            Some(news) => Box::pin(self.certify(user, news)).await,
+            Some(news) => Box::pin(self.certify(user, news, home)).await,
             None => Ok(()),
         }
     }
 
-    async fn certify(&self, user: PublicKey, certificate: &Certificate) -> Answer<()> {
+    /// Refuses an entry by which a key that this server knows to be replaced would enter the group.
+    /// That is no verdict, since another replica or a later server may not know.
+    pub(crate) fn check_entrance(&self, cut: &Cut, addressed: &Addressed) -> Result<(), Problem> {
+        let Addressed { stream, entry } = addressed;
+        let enters = matches!(entry.content, Content::Create { .. } | Content::Join { .. });
+        if !enters || *stream != self.id.group.stream() {
+            return Ok(());
+        }
+        let (user, shown) = (entry.author, entry.keys());
+        self.replica().shards[0].view().check_entering_key(user, shown).or_else(|problem| {
+            // The group has its own answer for a member, and for a key that it knows to be replaced.
+            let knows =
+                cut.group.member(&user).is_some() || cut.group.check_key(&user, shown).is_err();
+            knows.then_some(()).ok_or(problem)
+        })
+    }
+
+    /// Has the server keep the key of `user` that `cut` shows, for its other groups, if it has room.
+    async fn note_replacement(&self, cut: &Cut, user: PublicKey) -> Answer<()> {
+        let (replica, first) = (self.replica(), self.replica().shards[0].view());
+        let news = first.unnoted_replacement(user, cut.group.keys_of(&user));
+        if let Some(subject) = news.filter(|_| replica.memory.has_room_for_replacement())
+            && let Ok(_booking) = replica.space.book(Floor::Additions, COMMAND_BYTES).await
+        {
+            let place = Place { after: first.orders.count, id: None };
+            let order = ServerOrder::Admin(AdminStep::Rule(vec![subject], Some(Ruling::default())));
+            replica.shards[0].propose(&Command::Placed { place, order }).await?;
+        }
+        Ok(())
+    }
+
+    async fn certify(
+        &self,
+        user: PublicKey,
+        certificate: &Certificate,
+        home: Option<PublicKey>,
+    ) -> Answer<()> {
         let (space, salt) = (&self.replica().space, self.shard().state.salt());
-        let command = Command::Certify {
-            tenure: self.id,
+        let step = HomeStep::Certify {
             user,
             certificate: certificate.clone().into(),
+            home: home.filter(|_| certificate.number > 0),
             salt,
         };
+        let command = Command::Homes { tenure: self.id, step };
         loop {
             let cut = self.writable().await?;
             if !cut.group.takes_certificate(user, certificate) {
@@ -62,7 +98,7 @@ impl LocalTenure {
             drop(cut);
             let _turn = self.replica().memory.book_authored(caused.charge.1).await?;
             if let Outcome::Done = self.shard().propose(&command).await? {
-                return Ok(());
+                return self.note_replacement(&self.recent().await?, user).await;
             }
         }
     }
@@ -75,13 +111,24 @@ impl Authority {
         id: TenureId,
         user: PublicKey,
         certificate: &Certificate,
+        residence: Option<Signature>,
     ) -> Answer<Frame> {
         let (replica, local) = (&self.replica, self.tenure(id));
         let _ticket = replica.admission.admit(vec![Load::Errands])?;
         if !replica.signatures.all_hold(id.group, certificate.claims(user).into()).await {
             return Err(bad_request("the certificate is not signed by its user's keys"));
         }
-        local.heed(&*local.current().await?, (user, Some(certificate))).await?;
+        let cut = local.current().await?;
+        let named = cut.group.member(&user).and_then(|it| it.profile.home);
+        // It is checked for a stranger too, so the time that it takes shows nobody's home.
+        let value = Residence { user, home: named.unwrap_or(PublicKey::ZERO) };
+        let stays = match residence.map(|signature| Signed { value, signature }) {
+            Some(word) => replica.signatures.holds(id.group, word.claim(certificate.key)).await,
+            None => false,
+        };
+        local.heed(&cut, (user, Some(certificate)), named.filter(|_| stays)).await?;
+        // The group may have brought the key along from another server.
+        local.note_replacement(&cut, user).await?;
         Ok(Frame::Done)
     }
 }

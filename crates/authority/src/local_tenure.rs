@@ -308,7 +308,7 @@ impl LocalTenure {
         if !authentic {
             return Err(bad_request("the request is not signed by its user"));
         }
-        self.heed(cut, ask.value.signer()).await?;
+        self.heed(cut, ask.value.signer(), ask.value.via).await?;
         let check = |cut: &Cut| ask.value.check_expiry(cut.time);
         if check(cut).is_ok() {
             return Ok(());

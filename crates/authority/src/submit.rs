@@ -122,9 +122,10 @@ impl LocalTenure {
         mut recent: Cut,
         CheckedWrites(checked): CheckedWrites,
     ) -> Answer<(ConfirmedCut, Vec<Written>)> {
-        for (Write { addressed: Addressed { entry, .. }, .. }, authentic) in &checked {
-            let certificate = entry.annex.signer.certificate().filter(|_| *authentic);
-            self.heed(&recent, (entry.author, certificate)).await?;
+        for (Write { addressed, .. }, _) in checked.iter().filter(|(_, authentic)| *authentic) {
+            let entry = &addressed.entry;
+            self.heed(&recent, (entry.author, entry.annex.signer.certificate()), None).await?;
+            self.check_entrance(&recent, addressed)?;
         }
         let unheard = |cut: &Cut| {
             let outcome = |(write, authentic): &(Write, bool)| {

@@ -15,8 +15,8 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::time::{Sleep, sleep};
 
 use crate::dispatcher::Dispatcher;
+use crate::error::Error;
 use crate::join_log::JoinLog;
-use crate::keys::replacement::Replacing;
 
 /// Links that a client remembers the health of.
 const LINKS_MAX: usize = 256;
@@ -111,6 +111,14 @@ struct Shared {
     replacing: OnceLock<Replacing>,
     /// The newest card that any group has had of each server.
     cards: Mutex<BTreeMap<PublicKey, Box<Signed<Card>>>>,
+}
+
+/// What was known when a client's key was chosen.
+pub(crate) struct Replacing {
+    /// The user has said that no group is missing.
+    pub is_all_listed: bool,
+    /// Why the stolen device may have the very same key.
+    pub doubt: Option<Error>,
 }
 
 /// The charters of foundings that did not finish, by server, name and whether history is full.

@@ -252,6 +252,7 @@ fn after_block(what: Blocked) -> &'static str {
         Blocked::Group => "its owner can hand it to another server",
         Blocked::DeletedGroup => "ask its owner whether it goes on elsewhere",
         Blocked::User => "ask its operator",
+        Blocked::Key => "restore it from your phrase, or replace your key if you never have",
     }
 }
 

@@ -121,7 +121,7 @@ pub fn content_json(content: &Content) -> (&'static str, Value) {
             let addresses = contacts.iter().flat_map(|contact| &contact.hint().addresses);
             ("home", json!({ "home": home, "addresses": Vec::from_iter(addresses) }))
         }
-        Content::Certify { user, certificate } => (
+        Content::Certify { user, certificate } | Content::CertifyAtHome { user, certificate } => (
             "certify",
             json!({ "user": user, "number": certificate.number, "key": certificate.key }),
         ),
@@ -239,7 +239,8 @@ impl Names {
             Content::Offer { user } => format!("offered a place to {}", self.of(user)),
             Content::Accept => "accepted a place".into(),
             Content::Decline => "declined a place".into(),
-            Content::Certify { user, certificate } => match certificate.number {
+            Content::Certify { user, certificate }
+            | Content::CertifyAtHome { user, certificate } => match certificate.number {
                 0 => format!("noted the recovery key of {}", self.of(user)),
                 _ => format!("noted that {} has replaced their key", self.of(user)),
             },

@@ -156,9 +156,12 @@ fn content_fact(users: &mut impl Numbering, entry: Option<&Entry>) -> Fact {
             Fact::Purge(content.purged().into())
         }
         Content::Expire { before, .. } => Fact::Expire { before: protocol::index_of(*before) },
-        Content::Certify { user, certificate } => {
+        content @ (Content::Certify { user, certificate }
+        | Content::CertifyAtHome { user, certificate }) => {
             let recovery = protocol::recovery_id(*user, certificate.recovery);
-            Fact::Certify(users.number(user), (recovery.0, certificate.number).into())
+            let keeps_home = matches!(content, Content::CertifyAtHome { .. });
+            let fact = if keeps_home { Fact::CertifyAtHome } else { Fact::Certify };
+            fact(users.number(user), (recovery.0, certificate.number).into())
         }
         Content::Upgrade => Fact::Upgrade,
         Content::Close(closing) => Fact::Close(users.number(&closing.user)),

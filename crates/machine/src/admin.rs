@@ -102,6 +102,7 @@ impl View {
                 let joined = self.groups.values().filter(|group| group.member(&user).is_some());
                 changes.readers.extend(joined.map(|group| (group.id(), user)));
             }
+            Subject::Replaced(user, recovery, _) => self.keep_last_replacement(user, recovery),
             _ => {}
         }
     }

@@ -98,7 +98,7 @@ pub enum Command {
         since: Time,
         shown: Time,
     },
-    /// Commits the certificate in each of the user's streams, if it is news.
+    /// [`HomeStep::Certify`] as format 4 logged it: it keeps no home, and a former member gets only a few.
     Certify {
         tenure: TenureId,
         user: PublicKey,
@@ -194,6 +194,14 @@ pub enum HomeStep {
     Erased { server: PublicKey },
     /// Commits the standby's own word on its addresses.
     StandbyMoved { hint: Hint, salt: Salt },
+    /// Commits the certificate in each of the user's streams, if it is news. They lose their home
+    /// unless it is `home`, which the certificate's key has named.
+    Certify {
+        user: PublicKey,
+        certificate: Box<guildhall_protocol::Certificate>,
+        home: Option<PublicKey>,
+        salt: Salt,
+    },
 }
 
 /// The outgoing server's steps. `tenure` is the one that ends.

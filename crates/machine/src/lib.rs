@@ -57,6 +57,7 @@ pub mod planted;
 mod purge_checks;
 mod refusals;
 mod reopen;
+mod replaced_keys;
 mod restore;
 mod rivals;
 mod row_bytes;

@@ -3,7 +3,7 @@
 //! A group's rulings are in its own log, and tokens in the first, beside the accounts. A user's are in
 //! every log, so the view that answers a request also says whether it may be answered.
 
-use guildhall_protocol::{GroupId, Hash, PublicKey, Tag, Time, hash};
+use guildhall_protocol::{GroupId, Hash, PublicKey, RecoveryId, Tag, Time, hash};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,8 @@ pub enum Subject {
     Deleted(TenureId),
     /// See [`token_digest`].
     Token(Hash),
+    /// Not the operator's: a group here has taken the key with this number from this recovery key.
+    Replaced(PublicKey, RecoveryId, u32),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,9 +3,8 @@
 //! recovery key of their own.
 
 use crate::fold::require;
-use crate::limits::ABSENT_CERTIFICATES_MAX;
 use crate::{
-    Certificate, Content, Entry, FORMAT_3, Keys, Member, PublicKey, Refusal, Signer, State, Turns,
+    Certificate, Content, Entry, FORMAT_3, Keys, Member, PublicKey, Refusal, Signer, State,
 };
 
 impl Entry {
@@ -17,7 +16,10 @@ impl Entry {
     /// Whose reads end with it: those of a user whom it shuts out, or whose key it replaces.
     pub fn ends_reads(&self) -> Option<PublicKey> {
         match &self.content {
-            Content::Certify { user, certificate } => (certificate.number > 0).then_some(*user),
+            Content::Certify { user, certificate }
+            | Content::CertifyAtHome { user, certificate } => {
+                (certificate.number > 0).then_some(*user)
+            }
             _ => self.shuts_out(),
         }
     }
@@ -43,12 +45,14 @@ impl Entry {
 }
 
 impl Member {
-    /// What a [`Content::Certify`] at `position` does to the row. A new key ends all that the old
-    /// one could have left open: the member's invites and offers, and their home's right to read.
-    pub fn certify(&mut self, keys: Keys, position: u64) {
+    /// What a certificate's `content` at `position` does to the row. A new key ends all that the old
+    /// one could have left open: the member's invites and offers, and the right to read of a
+    /// home that it has not named itself.
+    pub fn certify(&mut self, keys: Keys, content: &Content, position: u64) {
         self.keys = keys;
         if keys.number > 0 {
-            (self.demoted, self.profile.home) = (Some(position), None);
+            self.demoted = Some(position);
+            self.profile.home.take_if(|_| !matches!(content, Content::CertifyAtHome { .. }));
         }
     }
 }
@@ -68,22 +72,10 @@ impl State {
 
     /// Whether `certificate` may be committed: it must be news of someone who is or was a member.
     pub fn takes_certificate(&self, user: PublicKey, certificate: &Certificate) -> bool {
-        // Nobody can ban one who is banned already, so they must not be able to fill the stream.
-        let absent =
-            || self.turns.get(&user).filter(|it| it.certificates < ABSENT_CERTIFICATES_MAX);
-        let old = self.roster.get(&user).map(|it| it.keys).or_else(|| Some(absent()?.keys));
+        let absent = || Some(self.turns.get(&user)?.keys);
+        let old = self.roster.get(&user).map(|it| it.keys).or_else(absent);
         let new = certificate.keys(user);
         old.is_some_and(|old| old != new) && self.keys(&user).admit(new)
-    }
-
-    /// Whether `shown` is a later key of a former member's, who has had all their certificates.
-    pub fn lacks_room_for_key(&self, user: &PublicKey, shown: Keys) -> bool {
-        let is_full = |it: &Turns| {
-            it.certificates >= ABSENT_CERTIFICATES_MAX && it.keys.number < shown.number
-        };
-        shown.number > 0
-            && self.turns.get(user).is_some_and(is_full)
-            && self.roster.get(user).is_none()
     }
 
     /// Those in the row of whoever `entry` admits. An author's follow from the entry alone, so that a
@@ -93,10 +85,15 @@ impl State {
         other.map_or_else(|| entry.keys(), |user| self.keys(&user))
     }
 
-    pub(crate) fn certify(&mut self, user: PublicKey, certificate: &Certificate, position: u64) {
-        let keys = certificate.keys(user);
+    pub(crate) fn certify(
+        &mut self,
+        user: PublicKey,
+        keys: Keys,
+        content: &Content,
+        position: u64,
+    ) {
         match self.roster.get(&user) {
-            Some(_) => self.roster.update(&user, |member| member.certify(keys, position)),
+            Some(_) => self.roster.update(&user, |member| member.certify(keys, content, position)),
             None => self.turns.update(&user, |turns| {
                 (turns.keys, turns.certificates) = (keys, turns.certificates.saturating_add(1))
             }),

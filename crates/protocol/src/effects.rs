@@ -127,7 +127,10 @@ impl State {
                 self.bans.remove(&user);
                 return is_admitted.then(|| (user, member(Role::Owner, &Profile::default())));
             }
-            Content::Certify { user, certificate } => self.certify(*user, certificate, position),
+            Content::Certify { user, certificate }
+            | Content::CertifyAtHome { user, certificate } => {
+                self.certify(*user, certificate.keys(*user), &entry.content, position)
+            }
             Content::PauseInvite { key, is_paused } => {
                 self.invites.update(key, |invite| invite.gate.is_paused = *is_paused)
             }

@@ -101,6 +101,8 @@ pub enum Content {
     /// By the authority, as the commit after a loss slot: the copy that it went on from lacks the
     /// texts in these ascending, disjoint ranges, so they are purged.
     Missing { ranges: Vec<Positions> },
+    /// A [`Self::Certify`] that leaves the user's home, since the new key has named the same one.
+    CertifyAtHome { user: PublicKey, certificate: Box<Certificate> },
 }
 
 /// The part of an entry's kind that its commit id shows even after a purge.
@@ -150,6 +152,7 @@ impl Content {
                 | Self::Home { .. }
                 | Self::Loss { .. }
                 | Self::Certify { .. }
+                | Self::CertifyAtHome { .. }
                 | Self::Standby(_)
                 | Self::Missing { .. }
         )
@@ -374,7 +377,8 @@ impl Entry {
     pub fn author_claims(&self, hashes: &EntryHashes) -> impl Iterator<Item = Claim> + use<> {
         let own = Claim { key: self.author, digest: hashes.digest, signature: self.signature };
         let certified = match &self.content {
-            Content::Certify { user, certificate } => Some(certificate.claims(*user)),
+            Content::Certify { user, certificate }
+            | Content::CertifyAtHome { user, certificate } => Some(certificate.claims(*user)),
             _ => None,
         };
         own.under(self.annex.signer.certificate()).chain(certified.into_iter().flatten())

@@ -339,7 +339,8 @@ impl State {
                 [place.position, tip.size()] == [position; 2] && previous == tip.previous()
             }
             Content::Upgrade => true,
-            Content::Certify { user, ref certificate } => {
+            Content::Certify { user, ref certificate }
+            | Content::CertifyAtHome { user, ref certificate } => {
                 self.takes_certificate(user, certificate)
                     && (tip.is_group_wide() || certificate.number > 0)
             }

@@ -21,9 +21,10 @@ impl Content {
             Self::Home { .. } | Self::SetName(_) | Self::SetHome(_) | Self::Loss { .. } => {
                 FORMAT_3..=FORMAT_VERSION
             }
-            Self::Certify { .. } | Self::Standby(_) | Self::Missing { .. } => {
-                FORMAT_3..=FORMAT_VERSION
-            }
+            Self::Certify { .. }
+            | Self::CertifyAtHome { .. }
+            | Self::Standby(_)
+            | Self::Missing { .. } => FORMAT_3..=FORMAT_VERSION,
             Self::Set(Setting::Rule(_)) | Self::PauseInvite { .. } | Self::RateInvite { .. } => {
                 FORMAT_3..=FORMAT_VERSION
             }

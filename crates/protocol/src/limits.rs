@@ -75,8 +75,6 @@ pub const MANDATE_HEADS_MAX: usize = 4096;
 pub const MANDATE_STATEMENTS_MAX: usize = 64;
 /// Homes in a mandate.
 pub const MANDATE_HOMES_MAX: usize = 4;
-/// Certificates that a group takes of a former member, until they are back.
-pub const ABSENT_CERTIFICATES_MAX: u8 = 8;
 /// Notes in a vault, and groups that it names.
 pub const VAULT_NOTES_MAX: usize = 1024;
 /// Homes of one user whose vaults a client reads.

@@ -24,6 +24,8 @@ pub enum Blocked {
     DeletedGroup,
     /// The user's account, and their key in every group that the server governs.
     User,
+    /// The key has been replaced, and so enters no further group.
+    Key,
 }
 
 impl fmt::Display for Block {
@@ -32,6 +34,7 @@ impl fmt::Display for Block {
             Blocked::Group => "its operator has blocked this group",
             Blocked::DeletedGroup => "its operator has deleted this group",
             Blocked::User => "its operator has blocked your key",
+            Blocked::Key => "the key on this device has been replaced",
         })?;
         let reason = String::from_iter(self.reason.chars().take(REASON_BYTES_MAX));
         if reason.is_empty() { Ok(()) } else { write!(formatter, ", and says {reason:?}") }

@@ -77,8 +77,15 @@ pub enum Request {
     },
     /// From the owner, to the authority: any amendment that names no standby.
     Amend(Signed<crate::Amendment>),
-    /// From anyone, to the authority: commit this certificate, if it is news.
-    Certify { group: GroupId, tenure: u32, user: PublicKey, certificate: Box<Certificate> },
+    /// From anyone, to the authority: commit this certificate, if it is news. The user keeps their
+    /// home if the certificate's key has signed that as their [`crate::Residence`].
+    Certify {
+        group: GroupId,
+        tenure: u32,
+        user: PublicKey,
+        certificate: Box<Certificate>,
+        residence: Option<crate::Signature>,
+    },
     /// To the user's home: keep this for their recovery phrase.
     Deposit(Signed<crate::Deposit>),
     /// To a home: what is kept for this recovery key.

@@ -85,7 +85,7 @@ pub struct Vault {
     pub markers: Option<SealedMarkers>,
     /// Only a [`Relisting`] ends it. In a deposit it counts only if the home has no vault yet.
     pub gap: Option<Gap>,
-    /// The signature of the certificate's key over this home's [`Residence`].
+    /// The signature of the certificate's key over the user's [`Residence`].
     pub residence: Option<Signature>,
 }
 

@@ -95,7 +95,10 @@ impl Replica {
         let place = shard.state.allowances.book(&caused, number, now);
         let Some(retry_after_s) = place.wait_s else { return Ok((place, None)) };
         let terms = Terms { quotas, memory_bytes: self.memory.least_bytes(), view, now, at };
-        let has_quota = caused.cause != Cause::Card && view.check_member(group, user).is_ok();
+        // Nobody can ban one who is banned already, so they must not be able to fill the stream.
+        let is_outsiders = caused.cause == Cause::Key && at.0.member(&user).is_none();
+        let has_quota =
+            caused.cause != Cause::Card && !is_outsiders && view.check_member(group, user).is_ok();
         if has_quota && let Ok(booking) = shard.state.authors.book_charge(&terms, caused.charge) {
             return Ok((place, Some(booking)));
         }

@@ -101,9 +101,9 @@ impl ServesUsers for Server {
                 Box::pin(self.authority.reopen(chain, order, cosignature, choice)).await?
             }
             Request::Amend(signed) => Box::pin(self.authority.amend(signed)).await?,
-            Request::Certify { group, tenure, user, certificate } => {
+            Request::Certify { group, tenure, user, certificate, residence } => {
                 let id = TenureId { group, number: tenure };
-                Box::pin(self.authority.certify(id, user, &certificate)).await?
+                Box::pin(self.authority.certify(id, user, &certificate, residence)).await?
             }
             Request::Appoint { amendment, hint } => {
                 Box::pin(self.authority.appoint(amendment, Some(hint))).await?

@@ -87,6 +87,7 @@ const BLOCKED: Record<Block["what"], string> = {
   Group: "blocked this group, which its owner can hand to another server",
   DeletedGroup: "deleted this group",
   User: "blocked your key",
+  Key: "heard that your key is replaced; restore it from your phrase, or replace it if you never have",
 };
 
 /** The server's operator has blocked the group or the user, or deleted the group. The `reason` is their own text. */

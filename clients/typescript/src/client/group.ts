@@ -21,7 +21,7 @@ import { Courier } from "./courier/courier.js";
 import { GroupCursors } from "./cursors.js";
 import { Directory, type User } from "./directory.js";
 import { Behind, errorForEntry, OtherBranch, Refused } from "./errors.js";
-import { keepKeys, supplyKeys } from "./keys.js";
+import { announceKeys, keepKeys } from "./keys.js";
 import { Outbox } from "./outbox.js";
 import { OwnerCalls } from "./owner-calls.js";
 import { GroupReader } from "./reader.js";
@@ -325,20 +325,8 @@ export class Group extends OwnerCalls {
    * Has the group take the client's keys, whether the user is in it or has left. If it `namesHome`, the client's takes
    * the place of any that a thief has named. It makes an owner's recovery key the one that signs in the chain.
    */
-  async announceKeys(namesHome = true): Promise<void> {
-    const { key, home, timeLimitMs } = this.parts.user;
-    const { later, mayRead } = await this.parts.requester.presentKey({ signal: never(), limitMs: timeLimitMs });
-    if (later !== null) throw new Refused("WrongKey");
-    // The group names another home, which is the user's later word.
-    if (!mayRead && !namesHome) return;
-    const setHome = () =>
-      namesHome && key.credential && home && this.write(this.id, { kind: "SetHome", value: home.server });
-    if (!mayRead) await setHome();
-    const snapshot = await this.snapshot();
-    const [wide] = snapshot.streams;
-    if (wide && wide.member.profile.home !== home?.server) await setHome();
-    this.outbox.hasten();
-    await supplyKeys(this.parts, snapshot);
+  announceKeys(namesHome = true): Promise<void> {
+    return announceKeys(this.parts, this, namesHome);
   }
 
   /** Null if the group admits the client's certificate, and else the number of the key that it has for the user. */

@@ -1,7 +1,9 @@
 // The user's keys in one group.
 
 import type { Snapshot } from "../verify/snapshot.js";
-import { Refused } from "./errors.js";
+import type { Content } from "../wire/entries.js";
+import type { Hash } from "../wire/state.js";
+import { Blocked, OutcomeUnknown, OverQuota, Refused } from "./errors.js";
 import { amend, chainAt } from "./orders.js";
 import type { GroupParts } from "./session.js";
 import { never, race } from "./timing.js";
@@ -31,4 +33,37 @@ export async function supplyKeys(parts: GroupParts, { streams: [wide] }: Snapsho
 export async function keepKeys(parts: GroupParts, snapshot: Snapshot): Promise<void> {
   if (parts.user.key.certificate)
     await race(() => [supplyKeys(parts, snapshot).catch(() => {})], SPARE_STEP_MS, never());
+}
+
+/** What an announcement needs of a `Group`. */
+interface Announced {
+  readonly id: Hash;
+  readonly outbox: { hasten(): void };
+  write(stream: Hash, content: Content): Promise<unknown>;
+  snapshot(): Promise<Snapshot>;
+}
+
+/** See `Group.announceKeys`. */
+export async function announceKeys(parts: GroupParts, group: Announced, namesHome: boolean): Promise<void> {
+  const { key, home, timeLimitMs } = parts.user;
+  const shown = await parts.requester.presentKey({ signal: never(), limitMs: timeLimitMs }).catch((error: unknown) => {
+    if (!(error instanceof Blocked && error.block.what === "DeletedGroup")) throw error;
+  });
+  if (shown && shown.later !== null) throw new Refused("WrongKey");
+  // Another home that the group names is the user's later word.
+  if (!shown || (!shown.mayRead && !namesHome)) return;
+  const setHome = () =>
+    namesHome && key.credential && home && group.write(group.id, { kind: "SetHome", value: home.server });
+  try {
+    if (!shown.mayRead) await setHome();
+    const snapshot = await group.snapshot();
+    const [wide] = snapshot.streams;
+    if (wide && wide.member.profile.home !== home?.server) await setHome();
+    group.outbox.hasten();
+    await supplyKeys(parts, snapshot);
+  } catch (error) {
+    // The key is taken. A block or a quota holds up only the rest.
+    const cause = error instanceof OutcomeUnknown ? error.cause : error;
+    if (!(cause instanceof Blocked || cause instanceof OverQuota)) throw error;
+  }
 }

@@ -5,7 +5,6 @@ import type { Phrase } from "../rules/phrase.js";
 import type { Note } from "../wire/keys.js";
 import type { Hash, Key } from "../wire/state.js";
 import type { User } from "./directory.js";
-import { Blocked, OutcomeUnknown, OverQuota } from "./errors.js";
 import type { Group } from "./group.js";
 import { SPARE_STEP_MS } from "./keys.js";
 import { deposit, groupsOf, type Home, type Lists, noteOf, noteOfHome, relist, type Survey, survey } from "./vault.js";
@@ -63,11 +62,8 @@ function doubtOf({ home, mayLackGroups }: User, { homes, hasMore }: Survey, isAl
 /** See `Client.announceKeys`. */
 export async function announce(user: User, groups: readonly Group[], replacing: Replacing | null): Promise<Untold> {
   const [ids, untold, { phrase }] = [groups.map(({ id }) => id), new Map<Hash, unknown>(), user.key];
-  // A blocked group takes a key before it says so, and a deleted one needs none. A quota holds up only the home.
-  const isTaken = (error: unknown) =>
-    [Blocked, OverQuota].some((kind) => (error instanceof OutcomeUnknown ? error.cause : error) instanceof kind);
   const tell = (group: Group) =>
-    group.announceKeys(replacing !== null).catch((error: unknown) => isTaken(error) || untold.set(group.id, error));
+    group.announceKeys(replacing !== null).catch((error: unknown) => untold.set(group.id, error));
   const atHomes = async () => {
     if (!replacing || !phrase) return deposit(user, groups.map(noteOf), ids).then(() => null);
     const found = await survey(user, phrase, true);

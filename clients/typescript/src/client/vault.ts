@@ -127,16 +127,13 @@ export function relist(user: User, phrase: Phrase, home: Link, old: Vault, lists
 async function change(user: User, home: Link, lists: Lists, request: (vault: Vault) => Request): Promise<void> {
   const [{ key }, whole] = [user, user.key.vault(lists.notes)];
   if (!whole) return;
-  const [fits, resides] = [
-    whole.notes.length <= LIMITS.vaultNotes,
-    key.credential && home.server === user.home?.server,
-  ];
+  const [fits, own] = [whole.notes.length <= LIMITS.vaultNotes, key.credential && user.home];
   const vault: Vault = {
     ...whole,
     notes: whole.notes.slice(0, LIMITS.vaultNotes),
     groups: lists.named.slice(0, LIMITS.vaultNotes),
     gap: lists.hasGap || !fits ? { kind: "Unlisted" } : null,
-    residence: resides ? key.sign(hash.residence({ user: key.public, home: home.server })) : null,
+    residence: own && key.sign(hash.residence({ user: key.public, home: own.server })),
   };
   await soleCall(home, request(vault), "Done", user.timeLimitMs).catch((error: unknown) => {
     throw isDeclined(error, "NotAllowed") ? new KeyError("Outdated") : error;

@@ -22,7 +22,9 @@ export function authorClaims(
   const carried = signer.kind === "Certified" ? signer.value : null;
   const certified = [
     ...(carried ? certificateClaims(author, carried) : []),
-    ...(content.kind === "Certify" ? certificateClaims(content.user, content.certificate) : []),
+    ...(content.kind === "Certify" || content.kind === "CertifyAtHome"
+      ? certificateClaims(content.user, content.certificate)
+      : []),
   ];
   const isNew = (claim: Claim) => !seen.has(claim.join()) && seen.add(claim.join());
   return [[carried?.key ?? author, digest, signature], ...certified.filter(isNew)];

@@ -93,6 +93,7 @@ export function isByAuthority({ kind }: Content): boolean {
     "Home",
     "Loss",
     "Certify",
+    "CertifyAtHome",
     "Standby",
     "Missing",
   ].includes(kind);
@@ -121,7 +122,18 @@ function isInFormat({ version, content, annex }: Entry): boolean {
   if (annex.turn === null && version >= FORMAT_3 && takesTurn(content)) return false;
   if (
     version < FORMAT_3 &&
-    ["Home", "SetName", "SetHome", "Loss", "Certify", "PauseInvite", "RateInvite", "Standby", "Missing"].includes(kind)
+    [
+      "Home",
+      "SetName",
+      "SetHome",
+      "Loss",
+      "Certify",
+      "CertifyAtHome",
+      "PauseInvite",
+      "RateInvite",
+      "Standby",
+      "Missing",
+    ].includes(kind)
   )
     return false;
   if (version < FORMAT_3 && kind === "Set" && content.value.kind === "Rule") return false;

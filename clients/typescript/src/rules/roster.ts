@@ -59,9 +59,13 @@ function replay(members: Map<Key, Member>, settings: Settings, entry: Entry, ind
       update(author, ({ profile }) => ({ profile: { ...profile, home: content.value } }));
       break;
     case "Certify":
+    case "CertifyAtHome":
       update(content.user, ({ profile }) => ({
         keys: keysOf(content.user, content.certificate),
-        ...(content.certificate.number > 0 && { demoted: index, profile: { ...profile, home: null } }),
+        ...(content.certificate.number > 0 && {
+          demoted: index,
+          profile: { ...profile, home: content.kind === "Certify" ? null : profile.home },
+        }),
       }));
       break;
     case "Close":

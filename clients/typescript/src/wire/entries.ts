@@ -91,6 +91,7 @@ export const Content = variants({
   RateInvite: { key: Key, per_minute: option(u32) },
   Standby: { value: option(Hint) },
   Missing: { ranges: list(struct({ start: u64, end: u64 })) },
+  CertifyAtHome: { user: Key, certificate: Certificate },
 });
 export type Content = Infer<typeof Content>;
 

@@ -171,7 +171,7 @@ export const Step = variants({
 });
 export type Step = Infer<typeof Step>;
 
-export const Block = struct({ what: choice("Group", "DeletedGroup", "User"), reason: string });
+export const Block = struct({ what: choice("Group", "DeletedGroup", "User", "Key"), reason: string });
 export type Block = Infer<typeof Block>;
 
 export const Quota = variants({

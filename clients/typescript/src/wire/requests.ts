@@ -130,7 +130,7 @@ export const Request = variants({
   Compare: { group: Hash, chain: option(ChainPart) },
   Reopen: { chain: ChainPart, order: signed(LossOrder), cosignature: option(Cosignature), choice: CopyChoice },
   Amend: { value: signed(Amendment) },
-  Certify: { group: Hash, tenure: u32, user: Key, certificate: Certificate },
+  Certify: { group: Hash, tenure: u32, user: Key, certificate: Certificate, residence: option(Signature) },
   Deposit: { value: signed(Deposit) },
   Recall: { value: signed(Recall) },
   Unregister: { value: signed(Unregistration) },

@@ -50,15 +50,17 @@ pub async fn submit(
 ) -> Option<Payment> {
     let (replica, id) = (local.replica(), local.id);
     let due = || {
-        let certificate = replica.shards[0].view().vaults.rows().get(&user)?.certificate.clone();
-        owed::is_governed_at(replica, id, authority).then(|| Box::new(certificate))
+        let vault = replica.shards[0].view().vaults.rows().get(&user)?.clone();
+        owed::is_governed_at(replica, id, authority)
+            .then(|| (vault.certificate.clone(), vault.residence))
     };
     let Some(sent) = due() else { return Some(Payment::Settled) };
     let answer = if authority.server == replica.config.key.public() {
-        local.authority.certify(id, user, &sent).await.ok()
+        local.authority.certify(id, user, &sent.0, sent.1).await.ok()
     } else {
-        let (group, tenure, certificate) = (id.group, id.number, sent.clone());
-        let request = Request::Certify { group, tenure, user, certificate };
+        let (group, tenure, (certificate, residence)) = (id.group, id.number, sent.clone());
+        let request =
+            Request::Certify { group, tenure, user, certificate: certificate.into(), residence };
         Some(link.request(&request, Lane::History, CALL_LIMIT).await?)
     };
     if let Some(Frame::Chain(part)) = &answer {

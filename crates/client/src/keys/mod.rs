@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use guildhall_protocol::verify::{VerifiedSnapshot, Verifier};
 use guildhall_protocol::{
-    Ask, Chain, Frame, KeyError, Operation, Provision, PublicKey, Refusal, Request, Role, SecretKey,
+    Ask, Blocked, Chain, Frame, KeyError, Operation, Provision, PublicKey, Refusal, Request, Role,
+    SecretKey,
 };
 use tokio::time::timeout;
 
@@ -89,8 +90,8 @@ impl Group {
 
     async fn announce(&self, names_home: bool) -> Result<(), Error> {
         match self.present_key().await {
-            // It is deleted. One that is only blocked still takes a key.
-            Err(Error::Blocked { .. }) => Ok(()),
+            // One that is only blocked still takes a key.
+            Err(Error::Blocked { block, .. }) if block.what == Blocked::DeletedGroup => Ok(()),
             // The group names another home, which is the user's later word.
             Ok(false) if !names_home => self.protect_ownership().await,
             presented => self.resume_membership(presented?, names_home).await,

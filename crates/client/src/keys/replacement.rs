@@ -8,6 +8,7 @@ use guildhall_protocol::{GroupId, Hint, KeyError, Note, Phrase, PublicKey, Refus
 use tokio::time::timeout;
 
 use super::vaults::{Held, Survey};
+use crate::client::Replacing;
 use crate::{Client, Error, Group, Recovered};
 
 /// Groups that are asked at once.
@@ -23,14 +24,6 @@ pub struct Untold {
     pub home: Option<Error>,
     /// In these an earlier key may still work. The announcement can be repeated.
     pub groups: Vec<(GroupId, Error)>,
-}
-
-/// What was known when a client's key was chosen.
-pub(crate) struct Replacing {
-    /// The user has said that no group is missing.
-    is_all_listed: bool,
-    /// Why the stolen device may have the very same key.
-    doubt: Option<Error>,
 }
 
 impl Client {

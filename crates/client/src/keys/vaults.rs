@@ -137,7 +137,7 @@ impl Client {
         named: Vec<GroupId>,
     ) -> Result<(), Error> {
         let gap = self.options().may_lack_groups.then_some(Gap::Unlisted);
-        let Some((vault, fits)) = self.vault_for(home, notes, named, gap) else { return Ok(()) };
+        let Some((vault, fits)) = self.vault_of(notes, named, gap) else { return Ok(()) };
         let deposit = self.key().sign(Deposit { home: home.server, vault });
         self.change_vault(home, &Request::Deposit(deposit)).await?;
         fits.then_some(()).ok_or(KeyError::PartialList.into())
@@ -151,16 +151,15 @@ impl Client {
         (notes, named): (Vec<Note>, Vec<GroupId>),
         gap: Option<Gap>,
     ) -> Result<(), Error> {
-        let Some((vault, fits)) = self.vault_for(home, notes, named, gap) else { return Ok(()) };
+        let Some((vault, fits)) = self.vault_of(notes, named, gap) else { return Ok(()) };
         let relisting = Relisting { home: home.server, over: old.list_digest(), vault };
         self.change_vault(home, &Request::Relist(phrase.recovery().sign(relisting))).await?;
         fits.then_some(()).ok_or(KeyError::PartialList.into())
     }
 
     /// With as much as fits, and whether that is all.
-    fn vault_for(
+    fn vault_of(
         &self,
-        home: &Hint,
         notes: Vec<Note>,
         mut groups: Vec<GroupId>,
         gap: Option<Gap>,
@@ -169,9 +168,9 @@ impl Client {
         let fits = vault.notes.len() <= VAULT_NOTES_MAX;
         vault.notes.truncate(VAULT_NOTES_MAX);
         groups.truncate(VAULT_NOTES_MAX);
-        let (user, home) = (self.user(), home.server);
-        let resides = vault.certificate.number > 0 && self.profile().home == Some(home);
-        let residence = resides.then(|| self.key().sign(Residence { user, home }).signature);
+        let (user, home) =
+            (self.user(), self.profile().home.filter(|_| vault.certificate.number > 0));
+        let residence = home.map(|home| self.key().sign(Residence { user, home }).signature);
         let gap = gap.or((!fits).then_some(Gap::Unlisted));
         Some((Vault { groups, gap, residence, ..vault }.into(), fits))
     }

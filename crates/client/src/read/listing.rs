@@ -262,8 +262,10 @@ fn repeat(members: &mut MerkleMap<Member>, settings: &mut Settings, commit: &Com
         content if content.changes_profile() || matches!(content, Content::Join { .. }) => {
             members.update(&entry.author, |member| member.take_on(entry, joined));
         }
-        Content::Certify { user, certificate } => {
-            members.update(user, |member| member.certify(certificate.keys(*user), joined))
+        Content::Certify { user, certificate } | Content::CertifyAtHome { user, certificate } => {
+            members.update(user, |member| {
+                member.certify(certificate.keys(*user), &entry.content, joined)
+            })
         }
         Content::Close(closing) => {
             members.update(&closing.user, |member| member.demoted = Some(joined))

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use guildhall_client::{Client, Environment, Error, Group, Link, Options, Recovered, Untold, View};
 use guildhall_host::{Lane, Route};
-use guildhall_protocol::limits::{ABSENT_CERTIFICATES_MAX, VAULT_NOTES_MAX};
+use guildhall_protocol::limits::VAULT_NOTES_MAX;
 use guildhall_protocol::{
     Ask, Content, Frame, GroupId, KeyError, Keyring, Operation, Policy, Problem, Provision,
     Refusal, Request, SecretKey, Verdict, decode_message,
@@ -298,24 +298,42 @@ fn a_thief_can_fill_the_list_at_the_home_but_takes_nothing_off_it() {
 }
 
 #[test]
-fn a_former_member_is_told_when_the_group_takes_no_more_of_their_certificates() {
+fn a_former_members_certificates_are_taken_at_a_rate_and_without_end() {
     run(async {
         let world = Federation::new(Policy::Full).await;
         world.victim(eve()).await.leave(world.stream).await.unwrap();
-        let after = |number: u8| world.under(eve().replacement(number.into()).unwrap());
-        for number in 0..ABSENT_CERTIFICATES_MAX {
+        let after = |number| world.under(eve().replacement(number).unwrap());
+        for number in 0..16 {
             after(number).announce_keys().await.unwrap();
         }
-        let last = after(ABSENT_CERTIFICATES_MAX);
-        assert_eq!(last.announce_keys().await, Err(Refusal::TooLarge.into()));
-        last.join(&world.link, &View::default()).await.unwrap();
-        last.announce_keys().await.unwrap();
+        assert!(matches!(after(16).announce_keys().await, Err(Error::OverQuota { .. })));
+        sleep(HOUR).await;
+        after(16).announce_keys().await.unwrap();
+        assert_eq!(after(15).join(&world.link, &View::default()).await.err(), wrong_key(17));
+    });
+}
+
+#[test]
+fn a_thiefs_own_recovery_key_keeps_its_user_out_of_no_other_group_of_that_server() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let rival = Keyring::from(eve().first().clone()).with_recovery([2; 16]).unwrap();
+        let thief = world.under(rival.clone()).client().clone();
+        let own = thief.found(&world.first, "Own", Policy::Full).await.unwrap();
+        let later = thief.with_keys(rival.replacement(7).unwrap());
+        later.restore(own.state()).announce_keys().await.unwrap();
+        let join =
+            async |keys: Keyring| world.under(keys).join(&world.link, &View::default()).await;
+        for first in [rival, eve().first().clone().into()] {
+            assert!(join(first).await.is_err());
+        }
+        join(eve().replacement(0).unwrap()).await.unwrap();
     });
 }
 
 #[test]
 #[should_panic(expected = "K430: a replaced key has joined a group that its user was never in")]
-fn a_replaced_key_joins_no_other_group() {
+fn a_replaced_key_joins_no_group_at_a_server_that_has_never_heard_of_its_user() {
     run(async {
         let world = Federation::new(Policy::Full).await;
         replace(&world.victim(eve()).await).await;

@@ -1,9 +1,10 @@
-//! Expected failures: replacements that leave a stolen device working, or lose the user's home.
+//! A replacement leaves no stolen device working, and does not lose the user's home.
 
 use guildhall::failure::Kind;
 use guildhall::local::LocalServer;
 use rustix::process::Signal;
 
+use crate::administration::admin;
 use crate::backups::{config, destroy};
 use crate::fixture::*;
 
@@ -128,7 +129,6 @@ fn a_replacement_reaches_a_group_that_a_restored_home_has_forgotten() {
 }
 
 #[test]
-#[should_panic(expected = "K758: the stolen key has rejoined")]
 fn a_ninth_replacement_holds_in_a_group_that_the_user_has_left() {
     let bob = Bob::new();
     let join = format!("--direct join {}", bob.link);
@@ -155,7 +155,6 @@ fn key_sync_on_another_device_undoes_no_change_of_home() {
 }
 
 #[test]
-#[should_panic(expected = "K905: the roster has lost the home")]
 fn a_key_that_the_home_brings_later_leaves_that_home_in_the_roster() {
     let mut bob = Bob::new();
     bob.laptop.ok(&format!("join {}", bob.link));
@@ -165,4 +164,28 @@ fn a_key_that_the_home_brings_later_leaves_that_home_in_the_roster() {
     start(&mut bob.server);
     eventually("the home brings the key", || is_shut_out(&thief));
     assert!(!bob.home_in_roster().is_null(), "K905: the roster has lost the home");
+}
+
+#[test]
+fn a_key_that_a_blocked_group_takes_leaves_the_home_in_the_roster() {
+    let bob = Bob::new();
+    bob.laptop.ok(&format!("join {}", bob.link));
+    admin(&bob.world, &bob.server, "group block Guild");
+    bob.laptop.with(&bob.phrase, "key replace", 0);
+    assert!(!bob.home_in_roster().is_null(), "K905: the roster has lost the home");
+}
+
+#[test]
+fn a_replaced_key_joins_and_founds_nothing_at_a_server_that_has_heard_of_it() {
+    let bob = Bob::new();
+    bob.laptop.ok(&format!("join {}", bob.link));
+    let thief = bob.laptop.copied(&bob.world, "thief");
+    bob.laptop.with(&bob.phrase, "key replace", 0);
+    let create = |name| format!("group create {name} --server {}", bob.server.hint);
+    bob.ada.ok(&create("Other"));
+    for line in [format!("join {}", bob.ada.invite("Other")), create("Own")] {
+        let (code, _, errors) = thief.run(&line, b"");
+        assert!(code != 0 && errors.contains("has been replaced"), "K430: {line}: {errors}");
+        bob.laptop.ok(&line);
+    }
 }

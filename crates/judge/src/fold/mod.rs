@@ -193,7 +193,11 @@ impl<'a> State<'a> {
                 self.shown = Some(keyed.0);
                 self.apply(position, time, &keyed.1);
             }
-            Fact::Certify(user, ref keys) => self.certify(user, **keys, position),
+            Fact::Certify(user, ref keys) => {
+                self.certify(user, **keys, position);
+                self.change_row(user, |row| _ = row.profile.home.take_if(|_| keys.1 > 0));
+            }
+            Fact::CertifyAtHome(user, ref keys) => self.certify(user, **keys, position),
             Fact::Upgrade => self.upgrade(time),
             Fact::Loss { .. } => {
                 (self.settings.format..3).for_each(|_| self.upgrade(time));
@@ -289,7 +293,6 @@ impl<'a> State<'a> {
         self.set_keys(user, Some(keys), position);
         self.change_row(user, |row| row.keys = Some(keys));
         if keys.1 > 0 {
-            self.change_row(user, |row| row.profile.home = None);
             self.end_invites(user, position);
         }
     }

@@ -126,6 +126,7 @@ pub enum Fact {
     Notice,
     /// The authority commits a certificate of the user's.
     Certify(UserNumber, Box<Keys>),
+    CertifyAtHome(UserNumber, Box<Keys>),
     /// An admission that shows the user's keys.
     Keyed(Box<(Keys, Fact)>),
     /// A circle's owner names its heir, or nobody.

@@ -5,6 +5,9 @@ use guildhall_protocol::{Certificate, Content, Keys, PublicKey, Refusal, Salt, S
 
 use crate::{Caused, Changes, Group, Outcome, TenureId, View};
 
+/// How many of a former member's certificates format 4 took.
+const FORMER_CERTIFICATES_MAX: u8 = 8;
+
 impl Group {
     /// Refuses a key of `user` that no longer signs for them here.
     pub fn check_key(&self, user: &PublicKey, shown: Keys) -> Result<(), Refusal> {
@@ -29,6 +32,7 @@ impl Group {
 }
 
 impl View {
+    /// See [`crate::Command::Certify`].
     pub(crate) fn certify(
         &mut self,
         id: TenureId,
@@ -36,12 +40,33 @@ impl View {
         salt: Salt,
         changes: &mut Changes,
     ) -> Option<Outcome> {
+        let group = self.groups.get(&id).filter(|it| it.tenure.takes_writes())?;
+        let had = group.group_wide().and_then(|it| Some(it.state().turns.get(&user)?.certificates));
+        match group.member(&user).is_none() && had >= Some(FORMER_CERTIFICATES_MAX) {
+            true => Some(Outcome::Done),
+            false => self.certify_at(id, (user, certificate), None, salt, changes),
+        }
+    }
+
+    pub(crate) fn certify_at(
+        &mut self,
+        id: TenureId,
+        (user, certificate): (PublicKey, Box<Certificate>),
+        home: Option<PublicKey>,
+        salt: Salt,
+        changes: &mut Changes,
+    ) -> Option<Outcome> {
         let mut sequencer =
             self.sequencer(id, salt, changes).filter(|it| it.group.tenure.takes_writes())?;
         if sequencer.group.takes_certificate(user, &certificate) {
             sequencer.changes.caused.push(sequencer.group.caused_by(user, &certificate));
+            let named = sequencer.group.member(&user).and_then(|it| it.profile.home);
             for stream in sequencer.group.streams_for(user, &certificate) {
-                let content = Content::Certify { user, certificate: certificate.clone() };
+                let certificate = certificate.clone();
+                let content = match stream == id.group.stream() && home.is_some() && home == named {
+                    true => Content::CertifyAtHome { user, certificate },
+                    false => Content::Certify { user, certificate },
+                };
                 // Only a circle that has the certificate already refuses it.
                 let _ = sequencer
                     .bring_up_to_date(stream)

@@ -144,6 +144,9 @@ impl View {
                 tenure.ancestry.keepers.retain(|keeper| keeper.hint.server != server);
             }
             HomeStep::StandbyMoved { hint, salt } => self.move_standby(id, hint, salt, changes)?,
+            HomeStep::Certify { user, certificate, home, salt } => {
+                return self.certify_at(id, (user, certificate), home, salt, changes);
+            }
             HomeStep::Commit { card, salt } => {
                 let (home, contact) = (card.value.hint.server, Contact::Card(card));
                 let sequencer = self.sequencer(id, salt, changes);

@@ -125,12 +125,12 @@ fn the_first_recovery_key_that_is_added_stays_and_changes_nothing_else() {
 }
 
 #[test]
-fn strangers_have_no_certificates_and_former_members_few() {
+fn strangers_have_no_certificates_and_former_members_all_theirs() {
     assert_eq!(early().certify(&eve(1)), Err(Refusal::Misplaced));
     let mut group = joined(&eve(0));
     group.post("olga", Content::Ban { user: id("eve") });
     let taken = (1..99).take_while(|number| group.certify(&eve(*number)).is_ok()).count();
-    assert_eq!(taken, usize::from(limits::ABSENT_CERTIFICATES_MAX));
+    assert_eq!(taken, 98);
 }
 
 #[test]

@@ -14,6 +14,7 @@ const LONG_CHAINS_BYTES_MAX: u64 = 128 << 20;
 /// The parts of the memory for chains that are not filed, and for accounts.
 const UNFILED_DIVISOR: u64 = 32;
 const ACCOUNTS_DIVISOR: u64 = 16;
+const RULING_BYTES: u64 = 256;
 /// With this much memory for each, a user's groups take about a quarter of the room for chains of
 /// medium length. Each of three replicas lets them bring so many.
 const INTRODUCTION_BYTES: u64 = 4 << 20;
@@ -75,6 +76,12 @@ impl Memory {
     /// Refuses unless a vault may gain read markers. They leave half of the vaults' room to recovery.
     pub fn check_markers(&self) -> Result<(), Problem> {
         self.check_vaults(4)
+    }
+
+    /// Whether another user's replacement may be kept. Those get an eighth as much as accounts.
+    pub fn has_room_for_replacement(&self) -> bool {
+        let held = self.logs[0].view().rulings.len() as u64 * RULING_BYTES;
+        held < self.least_bytes() / ACCOUNTS_DIVISOR / 8
     }
 
     fn check_vaults(&self, divisor: u64) -> Result<(), Problem> {

@@ -69,6 +69,7 @@ pub fn requests() -> Vec<Request> {
             tenure: 2,
             user: eve.user(),
             certificate: eve.credential().unwrap(),
+            residence: None,
         },
         Request::Deposit(eve.signing().sign(Deposit { home, vault: vault() })),
         Request::Relist(recovery.sign(Relisting {

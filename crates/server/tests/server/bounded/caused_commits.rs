@@ -35,8 +35,13 @@ fn under_key(scene: &Scene, user: &User, number: u32) -> Group {
 
 async fn certify(scene: &Scene, user: &User, number: u32, replica: usize) -> bool {
     let certificate = under_key(scene, user, number).client().keyring().credential().unwrap();
-    let request =
-        Request::Certify { group: scene.owner.id(), tenure: 0, user: user.id, certificate };
+    let request = Request::Certify {
+        group: scene.owner.id(),
+        tenure: 0,
+        user: user.id,
+        certificate,
+        residence: None,
+    };
     match scene.wire(None).call((&scene.first, replica), &request).await {
         Frame::Done => true,
         Frame::Problem(Problem::OverQuota(Quota::Bytes { retry_after_s: ..=300 })) => false,

@@ -303,8 +303,13 @@ impl Twin {
                 let keys = Keyring::from(insider(user)).with_recovery([1; 16]).unwrap();
                 let (user, certificate) =
                     (keys.user(), keys.replacement(0).unwrap().credential().unwrap());
-                let request =
-                    Request::Certify { group: wire.group, tenure: wire.tenure, user, certificate };
+                let request = Request::Certify {
+                    group: wire.group,
+                    tenure: wire.tenure,
+                    user,
+                    certificate,
+                    residence: None,
+                };
                 let frame =
                     self.record("a certificate", (self.authority(), 0), wire, &request).await;
                 assert_eq!(frame, Frame::Done);
