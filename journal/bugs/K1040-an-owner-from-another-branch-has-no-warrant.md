@@ -8,4 +8,4 @@
 
 **Fix.** Each tenure's first owner counts too. It costs nothing.
 
-**Test.** `loss: a purge by an owner from another branch`, in `vectors/answers.json`. It was not shown on real processes.
+**Test.** `loss: a purge by an owner from another branch`, in `vectors/answers.json`. TypeScript's former verifier refuses it. It was not shown on real processes.

@@ -54,5 +54,6 @@ The hour is the leader's own timer, so no clock can bring it forward, and nothin
 
 **Test.** `a_founding_that_is_given_up_leaves_nothing_and_can_still_be_repeated`, seen to fail without the lapse, and `a_repeat_forgets_the_id_of_a_founding_that_has_lapsed` on real processes.
 
-**The case `field/3` still exits 1.** It wants the failed command to name the group at once, and cuts the link before any client can have the id. It does not wait for the lapse.
+**The case `field/3` says nothing of this fix.** It wants the failed command to name the group at once, which depends on whether its cut comes before the founding's answer. On a busy machine it came after, and the case
+passed 5 of 5 times with the fix and 4 of 4 without. With an earlier cut no client can have the id, and the case does not wait for the lapse.
 At first `status` also stopped counting such a group. That was undone: it hid from the operator what the server holds, and would only have moved that case's cut to after the first commit.

@@ -108,7 +108,9 @@ A copy's index of retries now goes by its streams' own times, and not by the log
 
 The old objection was that a refusal leaves the group with the liar for good. So an order that names no head, as `--accept-loss` gives, takes the copy as it is. And a source answers only for its own server's commits, so the next one can hand the group on, and have a standby.
 
-**Cost.** The import decodes and hashes every message, where it passed over those of old blocks. A copy keeps up to five minutes of each stream's entries in memory, however old, until it serves.
+**Cost.** The import decodes and hashes every message, where it passed over those of old blocks. In `benches/copy.rs` with 100,000 members, three alternating runs each, the circles took 0.62 to 0.66 s and take 1.08 to 1.14,
+and the group-wide stream took 0.56 to 0.63 s and takes 0.83 to 0.89. That includes the index of grounds, and leaves out the lookups, since that copy has no mandate.
+A copy keeps up to five minutes of each stream's entries in memory, however old, until it serves.
 
 **Test.** `a_target_takes_no_copy_that_has_an_entry_twice`, seen to fail first. It replaces the test that demanded the opposite.
 

@@ -81,6 +81,7 @@ An heir's warrant now has its *grounds*: the offer or the invite and join that l
 [The decision](../decisions/grounds-of-a-succession.md) has the options and the cost.
 
 Tests: ten `heir:` cases in `vectors/answers.json`, `an_heirs_warrant_shows_why_they_own_the_circle_after_restarts_and_a_handoff`, and `no_copy_is_kept_with_an_heir_whose_predecessor_is_still_in_the_group`.
+The last two were seen to fail without the fix, and TypeScript's former verifier takes `heir: a puppet, with no grounds`. On real processes, the purge of an heir under 0.5.0 was read after the upgrade, a restart and a handoff.
 
 **What no design closes.** The owner has truly gone and named nobody, and A and B both joined by her link. In one world A's join came first. In the other the authority held it back, or removed A, as it may. Members have signed the same entries in both,
 so the authority picks the heir among those who were let in. Only an end to automatic succession would stop that.

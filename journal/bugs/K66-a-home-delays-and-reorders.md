@@ -114,7 +114,7 @@ To give it the user's own queue would have been less code, but that allows 256 e
 
 **Cost.** Through a `Writer`, one author gets 256 entries in a round trip, where they got 4,096. Over 256 of theirs in a row also hold up those behind. Each sealed request costs the authority one key agreement.
 
-**Tests.** `nor_can_it_reorder_the_entries_of_a_submit_or_a_writer`, whose first story was seen to fail with the three messages reversed, and `a_submit_that_meets_a_handoff_has_a_verdict_for_each_entry`.
+**Tests.** `nor_can_it_reorder_the_entries_of_a_submit_or_a_writer`, each of whose stories was seen to fail without its seal, and `a_submit_that_meets_a_handoff_has_a_verdict_for_each_entry`.
 
 ### Muting: open
 
