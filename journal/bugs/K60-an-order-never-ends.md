@@ -1,6 +1,6 @@
 # K60: An order to hand off never ends
 
-**Later: a source and a target that both lie are an open bug again.** See [the last section](#the-limits-again).
+**Later: the next authority tells an abandoned target. A source and a target that both lie are an open bug again.** See [the last section](#the-limits-again).
 
 **Fixed as far as anyone who knows better is heard. The rest is a [stated limit](../../docs/promises.md#nobody-who-knows-better-is-heard)**, with its tests in `crates/server/tests/server/unheard.rs`.
 A target now asks the homes again before an activation that comes over 10 s after its promise, or after a restart. Each replica notes in memory when it saw the promise, so no stored record changed, and an ordinary
@@ -105,8 +105,10 @@ Against a source and a target that both lie, only a second signature by the owne
 **A source that lies, and a promised target that hears from nobody else: impossible,** as long as a released group must come to be served without its owner ([K68](K68-nobody-serves-a-released-group.md)).
 The two worlds above give the target the same bytes. If it waits for the owner, an honest group stays unserved for as long as she is away.
 
-**A source that is only rolled back: open, for lack of time.** Before its rollback it was honest, and could have left its successor a debt to the abandoned target, as it does to former servers. The target would then drop its copy on that news.
-A successor takes such debts only for servers that the chain names, so it would have to learn these from the `HandoffAborted` commits. The expected failure is `a_promise_is_of_no_use_an_hour_after_the_next_handoff_from_another_device`.
+**A source that is only rolled back: fixed, if the group's authority can reach the target.** Before its rollback it was honest. So an abort now leaves a debt to the target, as to a former server, which goes with the group until that target has no copy.
+The target files the chain that it is sent, and drops its copy by that. This needs no home, and not the device that gave the first order. Only the source's word names such a target, so no loss or dispute counts it as a witness.
+
+It costs one call after an abort, and the usual retries to a target that never answers. The test is `a_promise_is_of_no_use_an_hour_after_the_next_handoff_from_another_device`, which was an expected failure first.
 
 **Both lie: open, for lack of time.** A second signature by the owner after the copy closes it only if it is also the point of no return, so that any failure after it is a declared loss. Otherwise the two get it, and then report a failure.
 That is a new record for every reader, and a handoff that stops when its command is interrupted. The expected failure is `an_absent_member_takes_no_branch_that_a_source_and_a_target_sign_from_a_failed_order`.

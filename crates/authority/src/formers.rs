@@ -36,6 +36,11 @@ impl Authority {
         if view.directory.contains_key(&tenure.group) {
             self.witness(tenure.group, chain.clone(), None).await?;
             self.replica.hear(caller, tenure.group, &chain).await?;
+        } else if let Some(copy) = view.held(tenure.group).next()
+            && chain.records.len() > copy.tenure.chain.records().len()
+        {
+            // A copy that waits for its fate goes by what is filed.
+            self.replica.learn(tenure.group, &chain);
         }
         let known = self.replica.known(tenure.group);
         let may_ask = known.is_none_or(|known| known.chain.current().server == caller);

@@ -47,7 +47,8 @@ pub fn predecessor_of(group: &Group, answers: impl Fn(&PublicKey) -> Option<Hint
     let former = || {
         let mut servers = tenure.chain.tenures().iter().rev().map(|it| it.server);
         let server = servers.find(|it| *it != tenure.chain.current().server)?;
-        let mut keepers = tenure.ancestry.keepers.iter().map(|it| &it.hint);
+        let mut keepers =
+            tenure.ancestry.keepers.iter().filter(|it| !it.is_abandoned()).map(|it| &it.hint);
         keepers.rfind(|it| it.server == server).cloned().or_else(|| answers(&server))
     };
     let hint = tenure.incoming().map(|it| it.source.clone()).or_else(former)?;
@@ -60,7 +61,14 @@ pub fn possible_rivals<'a>(
     group: &'a Group,
     known: Option<&'a Known>,
 ) -> impl Iterator<Item = &'a Hint> {
-    let formers = group.tenure.ancestry.keepers.iter().rev().take(TENURES_ASKED);
+    let formers = group
+        .tenure
+        .ancestry
+        .keepers
+        .iter()
+        .rev()
+        .filter(|it| !it.is_abandoned())
+        .take(TENURES_ASKED);
     let rivals = known.into_iter().flat_map(|it| &it.rivals).filter_map(Known::hint);
     formers.map(|it| &it.hint).chain(rivals)
 }

@@ -34,6 +34,19 @@ pub struct Keeper {
     pub hint: Hint,
 }
 
+impl Keeper {
+    /// The target of a handoff that failed. It may still hold its promise, and would keep it for a
+    /// source that comes back on old disks. It had no tenure, so it must have erased any.
+    fn abandoned(hint: Hint) -> Self {
+        Self { tenure: EVERY_TENURE, hint }
+    }
+
+    /// Whether it is such a target. That is only its source's word, so it is told, and never asked.
+    pub fn is_abandoned(&self) -> bool {
+        self.tenure == EVERY_TENURE
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Stored", into = "Stored")]
 pub struct Ancestry {
@@ -52,6 +65,7 @@ pub struct Ancestry {
 type Stored = (Vec<Span>, u64, Vec<Keeper>, Option<Signature>);
 
 const NO_TENURE: u32 = u32::MAX;
+const EVERY_TENURE: u32 = NO_TENURE - 1;
 
 impl From<Ancestry> for Stored {
     fn from(Ancestry { runs, erased, mut keepers, formers, entrustment }: Ancestry) -> Self {
@@ -111,6 +125,12 @@ impl Ancestry {
     pub(crate) fn add_keeper(&mut self, keeper: Keeper) {
         self.keepers.push(keeper);
         self.keepers.drain(..self.keepers.len().saturating_sub(KEEPERS_MAX));
+    }
+
+    /// See [`Keeper::abandoned`].
+    pub(crate) fn abandon(&mut self, target: Hint) {
+        self.keepers.retain(|it| !it.is_abandoned() || it.hint.server != target.server);
+        self.add_keeper(Keeper::abandoned(target));
     }
 
     /// Keeps the addresses of `server`, a keeper that has erased its copy.

@@ -24,6 +24,8 @@ pub(crate) enum Rule {
     StrictImports,
     /// A circle passes to an heir.
     Heirs,
+    /// The target of a failed handoff is owed the chain, until it has no copy.
+    AbandonedTargetsAreTold,
     /// No heir is named, or taken in a copy, whose warrant readers would refuse.
     WarrantedHeirs,
     /// An offer ends with its user's stay in the group.
@@ -88,6 +90,7 @@ impl Rule {
             CountedRefusals | Limits | StrictImports => 2,
             Heirs | OffersEndWithStays | LinksSpentTogether | HomesAreTold | HaltsEnd | Dating => 3,
             Ancestry | EarlySeals | HomesInStream | Turns | WholeCuts => 4,
+            AbandonedTargetsAreTold => 5,
             CopiesHaveNoRepeats | Proposers | WarrantedHeirs => 5,
             OwnersPhrase | StandingDeclines => 5,
             CopiesHaveNoRates | PurgesAreChecked | StandbysOwePurges => 5,

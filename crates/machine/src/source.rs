@@ -171,6 +171,14 @@ impl View {
                 .expect("an owner has made the stream");
         }
         let (tenure, target) = (Arc::make_mut(&mut sequencer.group.tenure), attempt.target.server);
+        // A standby keeps its copy, and is owed the news in any case.
+        if attempt.accepted.is_some()
+            && attempt.target.within_limits()
+            && tenure.chain.provisions().standby != Some(target)
+            && sequencer.rules.has(Rule::AbandonedTargetsAreTold)
+        {
+            tenure.ancestry.abandon(attempt.target.clone());
+        }
         tenure.aborted.push(Aborted { attempt: tenure.attempt, target: Some(target), outcome });
         tenure.aborted.drain(..tenure.aborted.len().saturating_sub(ABORTED_KEPT));
         Some(())

@@ -184,6 +184,9 @@ impl View {
                 let tenure = Arc::make_mut(&mut self.group_mut(id)?.tenure);
                 tenure.dating.inherit(misdated);
                 ancestry.keepers.retain(|it| {
+                    if it.is_abandoned() {
+                        return tenure.server_of(id.number) != Some(it.hint.server);
+                    }
                     tenure.server_of(it.tenure) == Some(it.hint.server)
                         || tenure.chain.has_had_standby(it.hint.server)
                 });

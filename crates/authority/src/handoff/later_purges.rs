@@ -187,7 +187,7 @@ impl LocalTenure {
         let first_loss = own.map(|it| it.loss).min();
         if first_loss.is_none()
             && !chain.has_had_standby(caller)
-            && keepers.iter().all(|it| it.hint.server != caller)
+            && keepers.iter().all(|it| it.hint.server != caller || it.is_abandoned())
         {
             return Ok(PeerFrame::No);
         }

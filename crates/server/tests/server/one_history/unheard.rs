@@ -30,7 +30,6 @@ fn a_hints_word_from_just_before_a_handoff_stands() {
 
 /// The owner stopped waiting, orders the next handoff from another device, and no member has a home.
 #[test]
-#[should_panic(expected = "K60: two servers serve")]
 fn a_promise_is_of_no_use_an_hour_after_the_next_handoff_from_another_device() {
     run(async {
         let mut scene = Scene::new(Policy::Full).await;
@@ -39,7 +38,23 @@ fn a_promise_is_of_no_use_an_hour_after_the_next_handoff_from_another_device() {
         wait.abort();
         scene.owner = other.group.clone();
         sleep(seconds(60)).await;
-        assert!(!is_taken_late(&scene, &third, &disks).await, "K60: two servers serve");
+        assert!(!is_taken_late(&scene, &third, &disks).await);
+    });
+}
+
+/// The same, but the group's authority cannot reach the target either. A stated limit.
+#[test]
+fn a_target_that_nobody_tells_of_the_next_handoff_keeps_its_promise_an_hour_later() {
+    run(async {
+        let mut scene = Scene::new(Policy::Full).await;
+        let other = scene.device(&key_of("owner"), <_>::default());
+        let (third, wait, disks) = promise_and_part(&scene).await;
+        wait.abort();
+        scene.owner = other.group.clone();
+        let successor = config("second", 3).replicas;
+        third.each(|node| successor.iter().for_each(|it| scene.world.cut(it, node.address())));
+        sleep(seconds(60)).await;
+        assert!(is_taken_late(&scene, &third, &disks).await);
     });
 }
 
