@@ -21,6 +21,7 @@ impl Authority {
     pub fn start(self: &Arc<Self>, shard: &Shard) {
         self.replica.spawn(handoff::supervise(self.clone(), shard.clone()));
         self.replica.spawn(handoff::inquire(self.clone(), shard.clone()));
+        self.replica.spawn(handoff::refetch(self.replica.clone(), shard.clone()));
         self.replica.spawn(crate::debts::pay(self.clone(), shard.clone()));
         self.replica.spawn(watch_quorum(shard.clone()));
         let (authority, own) = (self.clone(), shard.clone());
@@ -211,6 +212,9 @@ impl Authority {
             }
             PeerRequest::Purges { tenure, attempt, runs } => {
                 handoff::take_purges(&self.tenure(tenure), caller, attempt, runs).await?
+            }
+            PeerRequest::Block { group, stream, index } => {
+                handoff::send_block(&self.replica, caller, (group, stream), index).await?
             }
             PeerRequest::Consent { records, amendment } => {
                 self.consent(caller, records, amendment).await?

@@ -48,13 +48,19 @@ impl View {
         terms.is_some_and(|terms| terms.used < terms.uses && now <= terms.expires)
     }
 
-    /// Has the same rulings on users as `first`, the view that lists go by.
+    /// The blocks and exemptions of users that only one of two views has.
+    pub fn users_ruled_otherwise(&self, other: &Self) -> Vec<Subject> {
+        let all = self.rulings.keys().chain(other.rulings.keys()).copied();
+        all.filter(|it| matches!(it, Subject::BlockedUser(_) | Subject::Exempt(_)))
+            .filter(|it| self.rulings.contains_key(it) != other.rulings.contains_key(it))
+            .collect()
+    }
+
+    /// Has rulings on the same users as `first`, the view that lists go by.
     pub fn take_users_rulings(&mut self, first: &Self) {
-        let is_on_user = |(it, _): &(Subject, Ruling)| {
-            matches!(it, Subject::BlockedUser(_) | Subject::Exempt(_))
-        };
-        let own = self.rulings.clone().into_iter().filter(|it| !is_on_user(it));
-        self.rulings = own.chain(first.rulings.clone().into_iter().filter(is_on_user)).collect();
+        for subject in self.users_ruled_otherwise(first) {
+            self.rule(subject, first.rulings.get(&subject).cloned(), &mut Changes::default());
+        }
     }
 
     /// `None` if the token is not live. Only a new account uses it.

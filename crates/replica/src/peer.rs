@@ -79,6 +79,8 @@ pub enum PeerRequest {
     Addresses { card: Signed<Card> },
     /// By a source, to a standby that has no room: commits that purge, each as a run of its own.
     Purges { tenure: TenureId, attempt: u64, runs: Vec<Run> },
+    /// By a standby or a handoff's target, to its source: a block that it has lost.
+    Block { group: GroupId, stream: StreamId, index: u64 },
     /// By a handoff's source: who must still wait in slow mode.
     Waits { tenure: TenureId, attempt: u64, waits: Vec<guildhall_machine::Wait> },
     /// By the group's server, whose stopped copy has a group-wide stream of this size: has the standby's

@@ -1,7 +1,7 @@
 //! What one log's machine shares with the rest of the replica.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use guildhall_host::{Duties, Host};
@@ -9,7 +9,7 @@ use guildhall_machine::footprint::Footprint;
 use guildhall_machine::history::{Archive, Reach, ReadError, Search};
 use guildhall_machine::{Changes, Folded, Manifest, Process, TenureId, View};
 use guildhall_protocol::{Hint, Salt};
-use guildhall_store::Space;
+use guildhall_store::{Key, Space};
 use guildhall_tail::{Fanout, Hub, Hubs, Wakes};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
@@ -71,7 +71,7 @@ pub struct ShardState {
     /// The last repair of a damaged value failed.
     pub is_unmended: AtomicBool,
     /// Damaged values of which no fellow gave a copy when they were last asked.
-    pub uncopied_values: AtomicUsize,
+    pub(crate) uncopied: watch::Sender<Vec<Key>>,
     /// The groups that are being read through for [missing texts](Self::missing_texts).
     pub(crate) searches: Mutex<BTreeMap<TenureId, Searches>>,
     are_reads_given_up: watch::Sender<bool>,
@@ -88,6 +88,8 @@ impl ShardState {
         view: View,
     ) -> Self {
         let duties = Duties::default();
+        let streams = view.groups.values().flat_map(|group| group.streams.values());
+        streams.for_each(|stream| archive.report_holes(stream));
         Self {
             host,
             config,
@@ -111,7 +113,7 @@ impl ShardState {
             chores: Chores::new(duties.clone()),
             duties,
             is_unmended: AtomicBool::new(false),
-            uncopied_values: AtomicUsize::new(0),
+            uncopied: watch::Sender::default(),
             searches: Mutex::default(),
             are_reads_given_up: watch::Sender::new(false),
         }
@@ -155,7 +157,7 @@ impl ShardState {
     /// Describes `view` for a copy. A stream with a block that no replica has goes folded.
     pub(crate) fn manifest_of(&self, view: &View) -> Manifest {
         let mut holed = BTreeSet::new();
-        if self.uncopied_values.load(Ordering::Relaxed) > 0 {
+        if !self.uncopied.borrow().is_empty() {
             holed.extend(self.archive.damaged().iter().map(|key| key.space));
         }
         let streams = view.groups.values().flat_map(|group| group.streams.values());

@@ -69,6 +69,9 @@ pub struct Status {
     pub damaged_values: usize,
     /// Those of them of which no fellow has given a copy. History that needs one cannot be read.
     pub unreadable_values: usize,
+    /// Those of them that are in held groups, whose reopening lists their texts as missing.
+    #[serde(default)]
+    pub unreadable_held_values: usize,
     /// Logs that are stopped here because their state differs from both other replicas'.
     pub diverged_logs: Vec<u8>,
     /// Work of its own that keeps failing, such as retention, erasure, a refill or a standby's feed.
@@ -101,7 +104,9 @@ impl Status {
     /// Whether it serves, and its history too. With a fault of the disks that all three share, a
     /// replica serves what it can, and is not well.
     pub fn is_well(&self) -> bool {
-        self.serving && self.unreadable_values == 0 && self.unfit < Some(Unfit::DiskFails)
+        self.serving
+            && self.unreadable_values == self.unreadable_held_values
+            && self.unfit < Some(Unfit::DiskFails)
     }
 }
 
@@ -228,6 +233,8 @@ impl Server {
             groups.filter_map(move |it| Some((Stop::of(it, view, own, now)?, it.id().group)))
         }));
         let with = |stop| Vec::from_iter(stops.iter().filter(|it| it.0 == stop).map(|it| it.1));
+        let uncopied =
+            Vec::from_iter(self.replica.shards.iter().flat_map(|it| it.state.uncopied_blocks()));
         let unreached = self.unreached();
         let needed =
             unreached.iter().flat_map(|it| &it.addresses).chain(&self.replica.config.replicas);
@@ -270,12 +277,10 @@ impl Server {
                 .iter()
                 .map(|shard| shard.state.archive.damaged().len())
                 .sum(),
-            unreadable_values: self
-                .replica
-                .shards
-                .iter()
-                .map(|shard| shard.state.uncopied_values.load(Ordering::Relaxed))
-                .sum(),
+            unreadable_values: uncopied.len(),
+            unreadable_held_values: (uncopied.iter())
+                .filter(|((tenure, _), _)| stops.contains(&(Stop::Held, tenure.group)))
+                .count(),
             diverged_logs: (0..)
                 .zip(&self.replica.shards)
                 .filter(|(_, shard)| shard.state.comparison.has_diverged.load(Ordering::Relaxed))

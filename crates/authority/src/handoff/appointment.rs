@@ -176,6 +176,7 @@ impl Authority {
         {
             return Err(Problem::NotAllowed.into());
         }
+        let copy = copy.filter(|it| shard.state.is_sound(it));
         Ok(Frame::Lag(copy.and_then(|it| it.lag_s(shard.log.latest_time()))))
     }
 }

@@ -204,6 +204,11 @@ pub async fn copy(
     let is_late =
         matches!(then, NextStep::Activate(_)) && local.authority.promises.is_old(shard, id);
     let is_step = !matches!(then, NextStep::Wait | NextStep::Cut { .. });
+    // The source turns to another replica, or asks again once the damage is mended.
+    let is_damaged = |it: &Arc<Group>| it.is_unpromised_copy() && !shard.state.is_sound(it);
+    if is_step && shard.view().groups.get(&id).is_some_and(is_damaged) {
+        return Err(Problem::Unavailable.into());
+    }
     if is_late || is_step && is_unpromised(&shard.view()) {
         heed_homes(local, attempt, WITNESS_WAIT).await?;
         find_passed_heads(local, attempt).await?;
@@ -288,7 +293,7 @@ pub(super) fn gone(local: &LocalTenure) -> Answer<PeerFrame> {
     }
 }
 
-/// Whether the tenure has been activated on all three replicas, and not deleted.
+/// Whether the tenure has been activated on all three replicas, and is neither deleted nor damaged.
 pub async fn settled(local: &LocalTenure) -> Answer<PeerFrame> {
     let (authority, request) = (&local.authority, ReplicaRequest::Holds { tenure: local.id });
     let _ticket = authority.replica.admission.admit(vec![Load::Errands])?;

@@ -47,7 +47,7 @@ pub fn of_replicas<E>(answers: &[Result<Status, E>]) -> Outcome {
         (
             any(|it| it.serving && !it.is_well()),
             is_sick,
-            "no replica has that history, so restore it from a backup",
+            "no replica has that history; a standby fetches it from the group's server, and otherwise restore it from a backup that has it",
         ),
         (is_missing || any(|it| !it.serving), "not every replica is serving", step),
     ])

@@ -2,6 +2,7 @@
 
 mod archive;
 mod block;
+mod foreign;
 mod leaves;
 mod links;
 mod messages;

@@ -107,7 +107,10 @@ pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answe
             return Ok(replica.memory.inherited_bytes().map_or(PeerFrame::No, PeerFrame::Memory));
         }
         ReplicaRequest::Holds { tenure } => {
-            let holds = replica.shard(tenure.group).view().has_kept(tenure);
+            let state = &replica.shard(tenure.group).state;
+            let view = state.view();
+            let holds = view.has_kept(tenure)
+                && view.groups.get(&tenure).is_none_or(|copy| state.is_sound(copy));
             return Ok(if holds { PeerFrame::Yes } else { PeerFrame::No });
         }
         // The authority answers these.

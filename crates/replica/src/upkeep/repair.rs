@@ -1,13 +1,14 @@
 //! Finds damaged values by their checksums, and replaces them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use guildhall_copy::Found;
 use guildhall_flow::UPKEEP_PERIOD;
-use guildhall_machine::history::{BLOCK_SLOTS, Block, ReadError, skeleton_key};
-use guildhall_machine::{TenureId, View};
+use guildhall_machine::history::{BLOCK_SLOTS, Block, ReadError, Stream, skeleton_key};
+use guildhall_machine::{Group, TenureId, View};
 use guildhall_protocol::{GroupId, StreamId};
 use guildhall_store::{Key, StoreError};
 use tokio::time::sleep;
@@ -82,12 +83,12 @@ pub async fn repair(state: Arc<ShardState>) {
     let archive = &state.archive;
     loop {
         archive.until_damaged().await;
-        let (mut is_unmended, mut uncopied) = (false, 0);
+        let (mut is_unmended, mut uncopied) = (false, Vec::new());
         for key in archive.damaged() {
             match replace(&state, key).await {
                 Replaced::Yes => archive.mended(key),
                 Replaced::Later => {}
-                Replaced::NoCopy | Replaced::Unanswered => uncopied += 1,
+                Replaced::NoCopy | Replaced::Unanswered => uncopied.push(key),
                 Replaced::DiskFails => {
                     is_unmended = true;
                     break;
@@ -95,8 +96,31 @@ pub async fn repair(state: Arc<ShardState>) {
             }
         }
         state.is_unmended.store(is_unmended, Ordering::Relaxed);
-        state.uncopied_values.store(uncopied, Ordering::Relaxed);
+        state.uncopied.send_replace(uncopied);
         sleep(UPKEEP_PERIOD).await;
+    }
+}
+
+impl ShardState {
+    /// Whether no block of `copy` is known to be damaged here. Reads no file.
+    pub fn is_sound(&self, copy: &Group) -> bool {
+        let damaged = BTreeSet::from_iter(self.archive.damaged());
+        let is_sound = |stream: &Arc<Stream>| {
+            let key = |index| Key { space: stream.space, index };
+            damaged.range(key(0)..key(stream.stored_blocks())).next().is_none()
+        };
+        damaged.is_empty() || copy.streams.values().all(is_sound)
+    }
+
+    /// The blocks of which no fellow gave a copy when they were last asked, by stream and index.
+    pub fn uncopied_blocks(&self) -> Vec<((TenureId, StreamId), u64)> {
+        let (keys, view) = (self.uncopied.borrow().clone(), self.view());
+        keys.into_iter().filter_map(|key| Some((owner(&view, key)?, key.index))).collect()
+    }
+
+    /// Returns once there is such a block.
+    pub async fn until_uncopied(&self) {
+        let _ = self.uncopied.subscribe().wait_for(|keys| !keys.is_empty()).await;
     }
 }
 
@@ -115,7 +139,7 @@ pub(super) enum Replaced {
     Yes,
     /// Only a catch-up has come to it so far.
     Later,
-    /// No fellow that answered has all of it.
+    /// Every fellow has answered, and none has all of it.
     NoCopy,
     Unanswered,
     /// The copy cannot be stored, or read back.
@@ -156,22 +180,24 @@ async fn replace_block(
     (tenure, stream): (TenureId, StreamId),
 ) -> Replaced {
     let request = ReplicaRequest::Block { tenure, stream, index: key.index };
-    let mut replaced = Replaced::Unanswered;
+    let mut otherwise = Replaced::NoCopy;
     for peer in state.config.peers() {
         let (holes, shared) = (state.archive.holes_written(), state.clone());
-        replaced = match ask_replica(&state.host, &state.config, peer, &request).await {
+        let replaced = match ask_replica(&state.host, &state.config, peer, &request).await {
             Some(PeerFrame::Found(Found::Block(block))) => {
                 let put = move || put_copy(&shared, (key, (tenure.group, stream)), block, holes);
                 state.host.threads.bulk(put).await.unwrap_or(Replaced::DiskFails)
             }
             Some(PeerFrame::Found(_)) => Replaced::NoCopy,
-            _ => continue,
+            _ => Replaced::Unanswered,
         };
-        if replaced != Replaced::NoCopy {
-            break;
+        match replaced {
+            Replaced::NoCopy => {}
+            Replaced::Unanswered => otherwise = replaced,
+            _ => return replaced,
         }
     }
-    replaced
+    otherwise
 }
 
 /// Stores a fellow's copy, if that has more. `holes` had been written when it was asked for. Blocks.

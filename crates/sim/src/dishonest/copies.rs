@@ -66,7 +66,9 @@ pub fn group(request: &PeerRequest) -> Option<GroupId> {
         PeerRequest::Offer { order, .. } => Some(order.value.group),
         PeerRequest::Consent { amendment, .. } => Some(amendment.value.group),
         PeerRequest::Addresses { .. } => None,
-        PeerRequest::Follow { group, .. } | PeerRequest::HasMore { group, .. } => Some(*group),
+        PeerRequest::Follow { group, .. }
+        | PeerRequest::HasMore { group, .. }
+        | PeerRequest::Block { group, .. } => Some(*group),
         PeerRequest::Copy { tenure, .. }
         | PeerRequest::Erased { tenure, .. }
         | PeerRequest::Spent { tenure, .. }
@@ -89,11 +91,19 @@ pub fn group(request: &PeerRequest) -> Option<GroupId> {
 }
 
 pub fn role_of_sender(request: &PeerRequest) -> Role {
-    if matches!(request, PeerRequest::Fate { .. }) { Role::Target } else { Role::Source }
+    if matches!(request, PeerRequest::Fate { .. } | PeerRequest::Block { .. }) {
+        Role::Target
+    } else {
+        Role::Source
+    }
 }
 
 pub fn role_of_receiver(request: &PeerRequest) -> Role {
-    if matches!(request, PeerRequest::Fate { .. }) { Role::Source } else { Role::Target }
+    if matches!(request, PeerRequest::Fate { .. } | PeerRequest::Block { .. }) {
+        Role::Source
+    } else {
+        Role::Target
+    }
 }
 
 /// Whether `lie` would tell the other side that a handoff has ended, one way or the other, or have

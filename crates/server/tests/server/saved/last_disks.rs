@@ -1,7 +1,7 @@
 //! A server goes on from its one surviving disk, and loses no more than that disk lacks.
 
 use guildhall_protocol::{Content, Policy, Setting, StreamId};
-use guildhall_server::Salvaged;
+use guildhall_server::{Config, Salvaged};
 
 use crate::harness::*;
 use crate::stage::link_of;
@@ -294,6 +294,41 @@ fn retention_goes_on_past_a_block_that_no_replica_has() {
             if has_hashes {
                 assert!(check_whole(&scene, scene.stream).await.is_empty());
             }
+        });
+    }
+}
+
+#[test]
+fn a_salvaged_server_blocks_just_those_that_it_lists() {
+    for is_blocked in [true, false] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            // The group is not in the first log, which lists go by.
+            let configs = (2..9).map(|logs| Config { logs, ..config("second", 3) });
+            let config = configs.into_iter().find(|it| it.log_of(scene.owner.id()) > 0);
+            let (site, user) = (scene.site_with(config.unwrap()).await, scene.member().await);
+            scene.owner.hand_off(&site.hint()).await.unwrap();
+            sleep(seconds(60)).await;
+            let rule = async |blocks: bool| {
+                let (server, users) = (site.server(0), [user.id.to_string()]);
+                let reason = blocks.then(String::new);
+                server.admin().await.unwrap().block_users(&users, reason).await.unwrap();
+            };
+            rule(!is_blocked).await;
+            scene.say("ROTTEN").await;
+            rule(is_blocked).await;
+            scene.say("the log's end").await;
+            site.settle().await;
+            site.crash_all();
+            site.rot(2, b"ROTTEN");
+            assert!(matches!(salvage(&site, 2).unwrap()[..], [Salvaged::CutShort { .. }]));
+            go_on_from(&site, 2).await;
+            sleep(seconds(1)).await;
+
+            let server = site.server(0);
+            let row = server.admin().await.unwrap().account(user.id.to_string()).await.unwrap();
+            let is_refused = user.group.send_text(scene.stream, "hello").await.is_err();
+            assert_eq!([row.blocked_since.is_some(), is_refused], [is_blocked; 2]);
         });
     }
 }

@@ -3,6 +3,7 @@
 pub mod backups;
 pub mod backups_taken;
 pub mod damaged_backups;
+mod damaged_standbys;
 pub mod divergence;
 pub mod dormant_circles;
 mod failed_rescues;

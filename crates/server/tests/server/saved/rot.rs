@@ -60,6 +60,8 @@ fn a_server_comes_back_from_a_backup_with_a_rotten_block() {
         futures::future::join_all(site.replicas().map(|replica| site.start(replica))).await;
         let is_back = || site.statuses().iter().all(|it| it.serving && it.unreadable_values == 1);
         within(seconds(120), "the refill from the backup", is_back).await;
+        // The operator waits for this before the reopening.
+        assert!(site.statuses().iter().all(|it| it.is_well()));
         scene.resident(site).await;
 
         site.crash(2);
