@@ -10,3 +10,22 @@ Nothing keeps the thief out in the first place without a directory of certificat
 
 Two cheap mends were weighed, and both make it worse. An authority could go by a certificate from another of its groups, or by the vault of a user whose home it is. But the thief can found a group there, or register and deposit,
 with a recovery key of their own. That would then lock the user out of every group of that server's that they have not been in, and needs no invite.
+
+## Fixed at every server that has heard of the replacement
+
+Both mends are safe once a certificate ends only the first key and the earlier keys of its own recovery key. A thief's rival certificate then never touches the user's later key. At worst it makes them replace a first key that is stolen anyway.
+
+A server keeps each replacement that one of its groups has taken, in its first log, and has its vaults. It refuses such a key's join or creation as `Blocked`. That is no signed verdict, since another replica or a later server may not know.
+A join costs two more lookups in memory. The rows get a 128th of the memory, and past that no more are kept. Replacements from before this release are noted when a home submits them again.
+
+The tests are `a_replaced_key_joins_and_founds_nothing_at_a_server_that_has_heard_of_it` in `crates/guildhall/tests/cli/stolen_devices.rs`, and `a_thiefs_own_recovery_key_keeps_its_user_out_of_no_other_group_of_that_server`.
+
+## Open at any other server
+
+| Weighed | Why not |
+|---|---|
+| Ask the home that the join names | A thief names none |
+| Homes tell every server that they know | It lists their users to anyone who runs a server, and still misses the rest |
+| Let the true recovery key take the row back | Both recovery keys have the same proof, the first key's signature. Only a first key that commits to its recovery key differs, which needs a new stream format and helps no present user. |
+
+A thief who uses the stolen profile as it is appoints the true recovery key, so the user's next join takes the place back. Only one who makes up another keeps them out.
