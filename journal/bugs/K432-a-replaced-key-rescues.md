@@ -14,3 +14,7 @@ It also told any owner's first key the lag, for good, which shows when hidden ci
 A copy from before the replacement still takes the first key, as [the manual](../../docs/keys.md#what-remains) says.
 
 The same trial raced `rescue` against `handoff`. Five times of six the handoff said "Handed off" of a tenure that the rescue had begun, with a loss. It is now refused as stale.
+
+## A loss brings a replaced key back
+
+**Open.** A copy from before a replacement serves at once, and the old key works until the member's home next looks at its debts. The expected failure is `a_rescue_begins_with_the_keys_that_homes_have`.

@@ -9,3 +9,5 @@ An account that was lost whole is marked by the device that opens it again. The 
 
 **Tests.** `a_replacement_reaches_a_group_that_a_restored_home_has_forgotten` and `an_account_that_was_lost_and_opened_again_is_not_taken_for_whole` in `crates/guildhall/tests/cli/stolen_devices.rs`, and the last of `web/test/keys.test.ts`, in Chromium.
 Two tests in `cli/keys.rs` had asserted success at a restored home, which is this bug. They now give `--all-listed`.
+
+**What stays.** Vaults are marked by a restore, and by a loss that the log finds at its start. A rollback of all replicas that only a witness shows does not mark them yet.

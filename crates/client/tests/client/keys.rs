@@ -212,6 +212,23 @@ fn the_home_brings_a_certificate_to_a_group_that_could_not_be_reached() {
     });
 }
 
+#[test]
+#[should_panic(expected = "K432: the old key is back")]
+fn a_rescue_begins_with_the_keys_that_homes_have() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let group = world.victim(eve()).await;
+        world.owner.set_standby(Some(&world.second)).await.unwrap();
+        sleep(Duration::from_secs(30)).await;
+        world.each_replica(&world.first, Node::kill);
+        assert_eq!(replace(&group).await.1.home, None);
+        world.owner.rescue(Some(&world.second)).await.unwrap();
+        let stolen =
+            world.under(eve()).client().group(group.id(), std::slice::from_ref(&world.second));
+        assert_eq!(stolen.snapshot().await.err(), wrong_key(1), "K432: the old key is back");
+    });
+}
+
 fn made_up(client: &Client, count: usize) -> Vec<Group> {
     let group = |number: usize| {
         let mut id = GroupId::ZERO;

@@ -209,7 +209,10 @@ async fn replace(account: &mut Account, all_listed: bool) -> Outcome<String> {
     groups.retain(|group| saved(group).map_or(doubt.is_some(), |it| it.name.is_empty()));
     let found = if told.is_ok() { find(account, groups).await } else { told };
     doubt.map_or(found, |error| Err(in_doubt(error)))?;
-    let scope = if has_home { "" } else { " in this profile's groups" };
+    let scope = match &client.options().home {
+        Some(home) => format!(", your home in all your groups is {:.12}", home.server),
+        None => " in this profile's groups".into(),
+    };
     Ok(format!(
         "Your key is replaced{scope}, and your invites have ended. Groups told: {count}. On each device that you still have: guildhall key restore"
     ))

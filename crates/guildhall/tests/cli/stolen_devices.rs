@@ -189,3 +189,17 @@ fn a_replaced_key_joins_and_founds_nothing_at_a_server_that_has_heard_of_it() {
         bob.laptop.ok(&line);
     }
 }
+
+#[test]
+#[should_panic(expected = "K1010: the group still names the former home")]
+fn a_change_of_home_reaches_a_group_that_only_another_device_has() {
+    let bob = Bob::new();
+    let (phone, next) = (bob.laptop.copied(&bob.world, "phone"), bob.world.server("den", 1));
+    phone.ok(&format!("join {}", bob.link));
+    let former = bob.home_in_roster();
+    let (code, ..) = bob.laptop.run(&format!("home change {}", next.hint), bob.phrase.as_bytes());
+    assert!(
+        code != 0 || bob.home_in_roster() != former,
+        "K1010: the group still names the former home"
+    );
+}
