@@ -15,4 +15,6 @@ After a rollback the page said that it would catch up, and sent messages into th
 
 **Tests.** The first four of `staleness.test.ts`. The other tab and the rollback are played by storing a later head.
 
-**Cost.** A browser that crashes loses up to a second of heads. Two tabs on rival branches still overwrite each other.
+**Cost.** A browser that crashes loses up to a second of heads.
+
+**Rival branches.** A tab that stayed on one overwrote the state of a tab that had changed to the other. It now leaves that in the store, and adds only its writes and markers, as Rust does. The last test of `branches.test.ts` was seen to fail.

@@ -14,3 +14,5 @@ for a session that had ended. A server that answered snapshots and said `Stopped
 
 **Fix.** The TypeScript session no longer takes `Stopped` as final: it reports `Reconnecting`, and backs off as in any outage. The page's reload is gone, and it waits by itself only for its first opening.
 A new test holds the group until the page has said so, and then finds its draft. A Rust session reports the hold, and goes on when it is next called. `tail` exits with the reason.
+
+The manual went on saying that the page reloads, and now says this.

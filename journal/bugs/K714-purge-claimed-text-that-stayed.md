@@ -10,7 +10,9 @@ Found by the tester of a league's season, a model (the case `season/07`).
 | The authority refuses | Not built. Its log knows only the first slot of a purge. |
 | The command looks | Chosen. It refuses a single position with such text before it does anything, and warns of the first one in a range. |
 
-The libraries' `purge` promises only messages, names and topics, and is unchanged.
+Both libraries' `purge` now makes the same check of single positions, and fails with `NotPurged`. `write` sends any purge as it is.
+Clearing a raid or an author left their keys in the settings, and said nothing. It now removes those that they set last, and names the commits whose text lasts. `purgeAuthors` still gives only a count.
+The tests are `no_purge_leaves_an_application_key_unsaid` and its twin in `moderation.test.ts`, which was seen to fail.
 
 **Cost.** The command reads the positions that it purges. If it cannot, it purges all the same, and says so. It sees nothing below its user's floor.
 

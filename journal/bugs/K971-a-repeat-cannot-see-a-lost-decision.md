@@ -1,6 +1,6 @@
 # K971: a repeat cannot see a decision that the same loss took
 
-**Open.** It is what is left of K770 and K777, and was written down by their engineer, a model.
+**Fixed for messages, and open for removals.** It is what is left of K770 and K777, and was written down by their engineer, a model.
 
 Two kinds of write are repeated unasked: a library's outbox items, and removals. If the loss also took a later decision that this device never saw, the repeat undoes it.
 
@@ -12,4 +12,20 @@ Two kinds of write are repeated unasked: a library's outbox items, and removals.
 **Options.** `asksBeforeRepeating` fails each lost message instead, for the user to retry, and the page sets it. As the libraries' default it would end the promise that an outbox repeats its own items, on which the guide's bots, the simulation and the check from outside rest.
 Leaving kicks out of the removals would let a kicked member read what is sent next, which is K760. A moderator's client could keep the author hashes of what it purges, and purge a repeat again. That would shorten the exposure but not prevent it, and was not built.
 
-**Tests.** `crates/server/tests/known/lost_decisions.rs`, as expected failures.
+## The fix for messages
+
+`asksBeforeRepeating` is on by default. Alone that would silently drop the messages of every program for 0.5.0, so two things go with it:
+
+- `lost()` lists the outbox's messages. The manual of 0.5.0 has a program repeat or dismiss each entry of that list, so it makes the choice with no change.
+- Adding an id again sends its lost message, since the application then says it anew. Otherwise a bot would never answer a repeated command, and one that awaits a greeting at each start would fail for good. Such a greeting comes back although it was purged.
+
+A program whose texts may come back turns the option off. The simulation, the check from outside and the tests of the order across a loss do so, and their rules are unchanged. The seeded tests play both.
+
+**Cost.** A message that waits, or is added later, lands ahead of a lost one that has yet to be chosen.
+
+## What stays
+
+- A message that got no receipt is sent again after a loss, although it may have landed and been purged. It cannot be told from one that was typed while the server was down.
+- A repeated kick undoes a lost return. Asking first would let every kicked member read on meanwhile.
+
+**Tests.** `an_outbox_lists_a_lost_message_…` and its twin in `repeats.test.ts`, both seen to fail. The kick is an expected failure in `crates/server/tests/known/lost_decisions.rs`.

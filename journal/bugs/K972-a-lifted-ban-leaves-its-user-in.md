@@ -7,3 +7,4 @@
 **Fix.** An overruled ban becomes a kick, which a return overrules in its turn.
 
 **Test.** `saved::repeats::a_lifted_ban_and_a_kick_…`. It was written with the fix, so only the reviewer's case was seen to fail.
+TypeScript's is a story in `repeats.test.ts`, which fails when the fix is taken out.

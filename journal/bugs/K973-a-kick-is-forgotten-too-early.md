@@ -4,6 +4,7 @@
 
 **Cause.** `NoSuchTarget` counted as no need.
 
-**Fix.** It stays listed, as in 0.5.0. A kick that was a lifted ban is still dropped then.
+**Fix.** It stays listed, as in 0.5.0. It goes ahead of the next write once its user is back, by the fix of K978. So does a kick that was a lifted ban, which is not listed.
 
 **Test.** `saved::repeats::a_lifted_ban_and_a_kick_…`. It was written with the fix, so only the reviewer's case was seen to fail.
+TypeScript's is a story in `repeats.test.ts`, which fails when the fix is taken out.

@@ -7,3 +7,4 @@
 **Fix.** They are stamped when they are added, by the wall clock if the authority's time is not known yet.
 
 **Test.** `saved::repeats::an_outboxs_repeat_does_not_pass_…`. It was written with the fix, so only the reviewer's case was seen to fail.
+TypeScript's is a story in `repeats.test.ts`, which fails when the fix is taken out.

@@ -7,3 +7,4 @@
 **Fix.** The join is kept with no name.
 
 **Test.** `saved::repeats::a_bot_can_answer_again_…`. It was written with the fix, so only the reviewer's case was seen to fail.
+TypeScript's is a story in `repeats.test.ts`, which fails when the fix is taken out.

@@ -51,7 +51,7 @@ function show(event: Event): void {
 noteEveryLie((fact) => complain(JSON.stringify(fact)));
 const { keyring, store, link, home, follows, counts }: Settings = JSON.parse(process.argv[2] ?? "");
 const [key, transport] = [Keyring.import(keyring), new PinnedTransport()];
-const client = new Client({ key, transport, ...(home ? { home: parseHint(home) } : {}) });
+const client = new Client({ key, transport, asksBeforeRepeating: false, ...(home ? { home: parseHint(home) } : {}) });
 const view = { screen: 10, mode: follows ?? "Full", newestFirst: true };
 const group = await client.open(new FileStore(store), async () => {
   const { group, session } = await client.join(link, view);

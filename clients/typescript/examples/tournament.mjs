@@ -20,6 +20,7 @@ for await (const { id, stream, author, text } of session.texts()) {
     for (const user of [author, rival]) await outbox.add(`${id} ${user}`, circle, { kind: "Offer", user });
   } else if (text === "!won" && stream !== lobby) {
     const winner = await group.member(lobby, author);
-    if (winner) await outbox.addText(`${stream} result`, lobby, `${winner.profile.name} has won`);
+    const creation = (await group.read(stream, { kind: "From", start: 0n, count: 1 })).page[0]?.header.author;
+    if (winner) await outbox.addText(`${creation} result`, lobby, `${winner.profile.name} has won`);
   }
 }

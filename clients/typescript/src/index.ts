@@ -24,6 +24,7 @@ export type { Inbox } from "./client/inbox/inbox.js";
 export { clearRaid, purgeAuthors, type Raid, raiders, retractAll } from "./client/moderation.js";
 export { ChainFull } from "./client/orders.js";
 export { NotSent, type Outbox, type Outgoing } from "./client/outbox.js";
+export { NotPurged } from "./client/purges.js";
 export type { Lost } from "./client/record/fates.js";
 export type { Untold } from "./client/replacement.js";
 export { NotRetracted } from "./client/retraction.js";

@@ -175,3 +175,18 @@ test("the end of a branch with a loss is no lie, although it leaves out where th
   assert.throws(learn, (error) => !(error instanceof Lie));
   assert.equal(directory.chain?.last, truth.chain.last);
 });
+
+test("a process that stays on a rival branch does not undo another's change of branch in their store", async () => {
+  const { client, misled } = scene(branchTo(source));
+  let stored = misled(false).save();
+  const store = {
+    read: async () => stored,
+    async update(change: (stored: string) => string) {
+      stored = change(stored);
+    },
+  };
+  const [stale, fresh] = [await client.open(store, assert.fail), await client.open(store, assert.fail)];
+  await answered(fresh.join(link));
+  for (const group of [stale, fresh, stale, stale]) await group.persist();
+  assert.equal(client.restore(stored).chain?.last, truth.chain.last);
+});

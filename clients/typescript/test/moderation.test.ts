@@ -66,6 +66,7 @@ test("a moderator clears a raid, and a member retracts all after a return", { ti
     unmoderated: [],
     unbanned: [],
     unpurged: [],
+    lasting: [],
   });
   assert.deepEqual(await texts(moe), ["moe", ...Array(560).fill("text")]);
   await assert.rejects(join(link, "late"), /the invite is paused/);
@@ -106,4 +107,20 @@ test("a link of one use admits one person, although it is cut apart", { timeout:
   const whole = parseLink(await moe.invite([moe.id, circle], { uses: 1 }));
   (await bob.join({ ...whole, invites: whole.invites.slice(1) })).close();
   await assert.rejects(join(await moe.link(whole.invites.slice(0, 1)), "cy"), { refusal: "InviteInvalid" });
+});
+
+test("no purge leaves an application key unsaid", { timeout: 60_000 }, async () => {
+  const { link, moe, invite } = await moderated("Keyed");
+  const [mal, { id }] = [await join(link, "mal"), moe];
+  const set = (by: Group, name: string) => by.set(id, { kind: "Key", name, value: new Uint8Array(1) });
+  await moe.set(id, { kind: "KeysOpen", value: true });
+  const { position } = await set(mal, "abuse");
+  for (const author of [mal, moe]) await set(author, "mended");
+  await assert.rejects(moe.purge(id, [{ start: position, end: position + 1n }]), { name: "NotPurged", position });
+  const { lasting } = await clearRaid(moe, { stream: id, invite, since: 1 });
+  assert.deepEqual(
+    lasting.map(([, at]) => at),
+    [position, position + 1n],
+  );
+  assert.deepEqual([...new Map((await moe.snapshot()).streams[0]?.state.settings.keys).keys()], ["mended"]);
 });

@@ -45,7 +45,7 @@ async function scene(context: TestContext, history = "full") {
       addresses: (server) => pinned.addresses(server),
       call: (call) => pinned.call(process.isOnline ? call : { ...call, signal: AbortSignal.abort() }),
     };
-    const own = await new Client({ key, transport, home }).open(store, assert.fail);
+    const own = await new Client({ asksBeforeRepeating: false, key, transport, home }).open(store, assert.fail);
     context.after(() => own.outbox.close());
     return Object.assign(process, { dead, store, group: own, outbox: own.outbox });
   };

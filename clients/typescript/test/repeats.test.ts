@@ -5,7 +5,9 @@ import { type TestContext, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { Requester } from "../src/client/requester.js";
 import {
+  Full,
   type Group,
+  hash,
   Keyring,
   NotSent,
   OverQuota,
@@ -27,7 +29,11 @@ async function guild(context: TestContext) {
   const guest = await device(context, joining(link));
   const say = async (text: string, by: Group = owner) => (await by.sendText(owner.id, text)).position;
   const [member, phone] = [await guest.start(), founder.client.restore(owner.save())];
-  return { founder, owner, phone, link, guest, member, user: guest.key.public, id: owner.id, say };
+  const newcomer = async () => {
+    const { key, start } = await device(context, joining(link), { name: "Yan" });
+    return { group: await start(), user: key.public };
+  };
+  return { newcomer, founder, owner, phone, link, guest, member, user: guest.key.public, id: owner.id, say };
 }
 
 /** Each pauses for the backup, and then for the loss. */
@@ -106,6 +112,81 @@ const STORIES: Record<string, (scene: Awaited<ReturnType<typeof guild>>) => Asyn
     await idle(owner);
     assert.deepEqual([await said(owner), (await owner.snapshot()).streams[0]?.state.settings.topic], [[], "finals"]);
   },
+  async *"an outbox lists a lost message, and leaves the choice"({ owner, member, id }) {
+    const { outbox } = member;
+    const add = (text: string) => outbox.addText(text, id, text).then(() => outbox.landed(text));
+    yield;
+    const start = (await add("purged")).position ?? 0n;
+    await Promise.all([add("repeated"), add("said again"), owner.purge(id, [{ start, end: start + 1n }])]);
+    yield;
+    await idle(member);
+    const [purged = assert.fail(), repeated = assert.fail()] = member.lost();
+    assert.deepEqual(await said(owner), []);
+    member.dismiss(purged);
+    await member.repeat(repeated).then(() => add("said again"));
+    assert.deepEqual([await said(owner), member.lost()], [["repeated", "said again"], []]);
+  },
+  async *"a ban that was refused goes ahead of a write once the role is back"({ owner, member, id, user, say }) {
+    yield;
+    await owner.setRole(id, user, "Moderator").then(() => member.ban(id, new SecretKey().public));
+    yield;
+    await say("one", member).then(() => repeatAll(owner));
+    const { page } = await owner.read(id, { kind: "From", start: (await say("two", member)) - 1n, count: 1 });
+    assert.equal(page[0]?.entry?.content.kind, "Ban");
+  },
+  async *"a ban that was lifted still puts its user out"({ owner, member, link, id, user }) {
+    yield;
+    await owner.ban(id, user).then(() => owner.unban(id, user));
+    yield;
+    await repeatAll(owner);
+    assert.deepEqual((await member.snapshot()).streams, []);
+    (await member.join(parseLink(link))).close();
+  },
+  async *"a kick that finds nobody stays listed, and follows the lost join"({ owner, id, say, newcomer }) {
+    yield;
+    const { group, user } = await newcomer();
+    await setTimeout(2000).then(() => owner.kick(id, user));
+    yield;
+    await assert.rejects(repeatAll(owner));
+    await repeatAll(group).then(() => say("after"));
+    assert.deepEqual([(await group.snapshot()).streams, owner.lost()], [[], []]);
+  },
+  async *"an outbox's repeat does not pass for a later decision"({ owner, phone, id }) {
+    yield;
+    await owner.outbox.add("topic", id, { kind: "Set", value: { kind: "Topic", value: "old" } });
+    await owner.outbox.landed("topic").then(() => setTimeout(3000));
+    await phone.set(id, { kind: "Topic", value: "new" });
+    yield;
+    await idle(owner).then(() => repeatAll(phone));
+    assert.equal((await phone.snapshot()).streams[0]?.state.settings.topic, "new");
+  },
+  async *"a lost circle that was left keeps its id"({ owner }) {
+    yield;
+    const circle = await owner.outbox.createCircle("match", "Match");
+    await owner.leave(circle);
+    yield;
+    await idle(owner);
+    assert.equal(await owner.outbox.createCircle("match", "Match"), circle);
+  },
+  async *"adding an id again retries its refused repeat"({ owner, newcomer }) {
+    const circle = await owner.createCircle("Inner");
+    yield;
+    const { group, user } = await newcomer();
+    const offer = () => owner.outbox.add("it", circle, { kind: "Offer", user }).then(() => owner.outbox.landed("it"));
+    await offer();
+    yield;
+    await idle(owner).then(() => repeatAll(group));
+    await offer().then(() => group.accept(circle));
+    assert.equal((await group.snapshot()).streams.length, 2);
+  },
+  async *"a lost join outlasts the retraction of its name"({ id, newcomer }) {
+    yield;
+    const { group } = await newcomer();
+    assert.equal(await retractAll(group, id), 1);
+    yield;
+    await group.snapshot().then(() => group.repeat(group.lost().at(-1) ?? assert.fail()));
+    assert.equal((await group.snapshot()).streams[0]?.member.profile.name, "");
+  },
 };
 
 test("after a loss", limit, async (context) => {
@@ -166,6 +247,24 @@ test("an item that is over the quota holds up no other, and outlasts any number 
   }
   assert.deepEqual([owner.outbox.get("long")?.failure, await said(owner)], ["OverQuota", ids]);
   await assert.rejects(owner.outbox.retry("never added"), NotSent);
+});
+
+test("a retraction and a leave pass messages that wait for room", limit, async (context) => {
+  const [{ owner, member, id }, { submit }] = [await guild(context), Requester.prototype];
+  const { position } = await member.sendText(id, "secret");
+  const salt = (await member.read(id, { kind: "From", start: position, count: 1 })).page[0]?.entry?.salt ?? "";
+  context.mock.method(
+    Requester.prototype,
+    "submit",
+    async function (this: Requester, ...all: Parameters<typeof submit>) {
+      if (all[0].some(({ entry }) => entry.content.kind === "Message")) throw new Full();
+      return submit.apply(this, all);
+    },
+  );
+  await member.outbox.addText("log", id, "log");
+  await member.outbox.add("oops", id, { kind: "Retract", position, salt_hash: hash.salt(salt) });
+  await member.leave(id);
+  assert.deepEqual(await said(owner), []);
 });
 
 test("an id that the store would change is refused", limit, async (context) => {

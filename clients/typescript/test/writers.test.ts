@@ -9,7 +9,9 @@ import { type Device, device, idle, joining, type Process, repeatAll, said, show
 import { cluster } from "./running.js";
 
 const FIRST_SEED = Number(process.env.WRITES_SEED ?? 0);
-const [SEEDS, LOSSES, STEPS] = [6, 4, 6];
+const [SEEDS, LOSSES, STEPS] = [Number(process.env.WRITES_SEEDS ?? 6), 4, 6];
+/** From here on the outbox repeats a lost message only when told, so later ones may be ahead of it. */
+const FIRST_ASKING_SEED = 100_000;
 const STRANGER = "07".repeat(32);
 
 function dice(seed: string): (end: number) => number {
@@ -18,6 +20,7 @@ function dice(seed: string): (end: number) => number {
 }
 
 async function play(context: TestContext, seed: number) {
+  const asksBeforeRepeating = seed >= FIRST_ASKING_SEED;
   const both = async ({ start }: Device): Promise<[Process, Process]> => [await start(), await start()];
   const found = (client: Client) =>
     client.register(`seed${seed}`).then(() => client.found(parseHint(cluster.ember), "Guild", "Full"));
@@ -25,7 +28,7 @@ async function play(context: TestContext, seed: number) {
   const founder = await device(context, found, { home: parseHint(cluster.hearth) });
   const moderators = await both(founder);
   const [{ id }, link, below] = [moderators[0], await moderators[0].invite(), dice(`${seed}`)];
-  const [guest, blank] = [await device(context, joining(link)), moderators[0].save()];
+  const [guest, blank] = [await device(context, joining(link), { asksBeforeRepeating }), moderators[0].save()];
   const writers = await both(guest);
   const model = { plain: [] as string[], outbox: [] as string[], isBanned: false, count: 100 };
   /** A failed item holds up no other, so these may be out of order. */
@@ -94,7 +97,7 @@ async function play(context: TestContext, seed: number) {
     }
     const texts = await said(moderators[0]);
     const unfailed = texts.filter((it) => it.startsWith("outbox") && !retried.has(it));
-    assert.deepEqual(unfailed, unfailed.toSorted(), `seed ${seed}: ${texts}`);
+    if (!asksBeforeRepeating) assert.deepEqual(unfailed, unfailed.toSorted(), `seed ${seed}: ${texts}`);
     // A plain message is repeated only when asked, so later ones may be ahead of it.
     const found = {
       ...model,
@@ -111,7 +114,8 @@ async function play(context: TestContext, seed: number) {
 test("each write lands once and the last decision stands, through any crashes and losses", {
   timeout: 600_000,
 }, async (context) => {
-  const plays = await Promise.all(Array.from({ length: SEEDS }, (_, at) => play(context, FIRST_SEED + at)));
+  const from = (first: number, length: number) => Array.from({ length }, (_, at) => play(context, first + at));
+  const plays = await Promise.all([...from(FIRST_SEED, SEEDS), ...from(FIRST_ASKING_SEED + FIRST_SEED, SEEDS / 2)]);
   const [restores, below] = [[await cluster.backUpEmber()], dice(`losses ${FIRST_SEED}`)];
   const steps = () => Promise.all(plays.map((it) => it.steps()));
   for (let loss = 0; loss < LOSSES; loss++) {

@@ -39,7 +39,7 @@ async fn main() -> Result<()> {
     let settings: Settings = serde_json::from_str(&std::env::args().nth(1).unwrap_or_default())?;
     let keyring: Keyring = bcs::from_bytes(&hex::decode(&settings.keyring)?)?;
     let (link, home) = (settings.link.parse()?, settings.home.map(|it| it.parse()).transpose()?);
-    let options = Options { home, ..Options::default() };
+    let options = Options { home, asks_before_repeating: false, ..Options::default() };
     let client = Client::new(keyring, (&system_host(NetOptions::user())).into(), options);
     let view = View { first_screen: SCREEN, tail: settings.follows, ..View::default() };
     let joining = async { Ok(client.join(&link, &view).await?.group().clone()) };

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use guildhall_client::{Client, FileStore, Options, Text, View};
 use guildhall_net::{NetOptions, system_host};
-use guildhall_protocol::{Content, Hash, Policy, SecretKey};
+use guildhall_protocol::{Content, Hash, Policy, SecretKey, Window};
 
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
@@ -27,8 +27,10 @@ async fn main() -> anyhow::Result<()> {
             }
         } else if text == "!won" && stream != lobby {
             let Some(winner) = group.member(lobby, author).await? else { continue };
+            let first = group.read(stream, Window::From { start: 0, count: 1 }).await?.page;
+            let Some(creation) = first.first().map(|it| it.header().author) else { continue };
             let result = format!("{} has won", winner.profile.name);
-            outbox.add_text(&format!("{stream} result"), lobby, &result).await?;
+            outbox.add_text(&format!("{creation} result"), lobby, &result).await?;
         }
     }
     Ok(())

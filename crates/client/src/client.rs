@@ -71,8 +71,8 @@ pub struct Options {
     /// [Protect](crate::Group::protect_ownership) each group that the user owns. Turn it off only while
     /// they have not saved their phrase, since they could then do nothing as its owner without it.
     pub protects_ownership: bool,
-    /// Has the outbox fail a message that a loss took as [`Lost`](crate::Status::Lost), for its user to
-    /// retry. The same loss may have taken a retraction or a purge that this device never saw.
+    /// Has the outbox [list](crate::Group::lost) a message that a loss took, and not repeat it unasked.
+    /// Turn it off only for texts that may come back although they were purged: the purge may be lost too.
     pub asks_before_repeating: bool,
 }
 
@@ -91,7 +91,7 @@ impl Default for Options {
             vouches: true,
             joins: Arc::new(()),
             protects_ownership: true,
-            asks_before_repeating: false,
+            asks_before_repeating: true,
         }
     }
 }

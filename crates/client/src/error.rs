@@ -91,6 +91,9 @@ pub enum Error {
     /// A purge named a position that the stream had not reached.
     #[error("nothing was purged: position {position} is past the stream's head; name earlier ones")]
     PastHead { position: u64 },
+    /// [`crate::Group::purge`] sent nothing, since a position that it names singly has text that would stay.
+    #[error("nothing was purged: position {position} holds {LASTING}; leave that position out")]
+    NotPurged { position: u64 },
     /// [`crate::Group::retract`] sent nothing.
     #[error("nothing was retracted: position {position} {reason}")]
     NotRetracted { position: u64, reason: Unretractable },
@@ -198,6 +201,10 @@ impl Error {
         }
     }
 }
+
+/// What [lasting text](guildhall_protocol::Entry::has_lasting_text) is, to end a sentence.
+pub const LASTING: &str =
+    "an application key, or a name or a topic from 0.4.0 or before, which no purge can take";
 
 impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Self {

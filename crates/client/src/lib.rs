@@ -59,7 +59,7 @@ mod write;
 pub use authors::SharedAuthorCheck;
 pub use client::{Client, Environment, Options};
 pub use diagnose::{Diagnosis, SourceReport};
-pub use error::{AuditFault, Error, Fault, Incident, Unretractable};
+pub use error::{AuditFault, Error, Fault, Incident, LASTING, Unretractable};
 pub use govern::settle::Branch;
 pub use govern::standby::Standby;
 pub use group::{Counts, Group};

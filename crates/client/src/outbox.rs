@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use guildhall_protocol::{Content, Policy, Profile, Refusal, StreamId};
+use tokio::time::timeout;
 
 use crate::courier::{Courier, Scope};
 use crate::group::{Sending, WeakGroup};
 use crate::parallel::spawn;
+use crate::record::decisions::Kind;
 use crate::record::item::UNSIGNED;
 use crate::record::{Outgoing, Status};
 use crate::{Error, Group};
@@ -39,6 +41,33 @@ impl Group {
         self.writes().sending = Some((sending, task));
     }
 
+    /// Waits for the outbox's items that leaving `stream` would have refused, unless there is no room for them.
+    pub(crate) async fn flush_outbox(&self, stream: StreamId) -> Result<(), Error> {
+        let Some(sending) = self.writes().sending.as_ref().map(|it| it.0.clone()) else {
+            return Ok(());
+        };
+        let mut earlier = self.writes().record.all().to_vec();
+        earlier.retain(|it| {
+            !it.is_plain
+                && it.status == Status::Waiting
+                && [it.stream, self.id().stream()].contains(&stream)
+        });
+        let is_done = |problem: &Option<Error>| {
+            let is_held = problem.as_ref().is_some_and(lacks_room);
+            let mut due = earlier.iter().filter(|it| !is_held || it.kind == Kind::Removal);
+            due.all(|it| {
+                self.writes().record.latest(it).is_none_or(|it| it.status != Status::Waiting)
+            })
+        };
+        let mut rounds = sending.problem.subscribe();
+        self.hasten_outbox();
+        if timeout(self.client().options().time_limit, rounds.wait_for(is_done)).await.is_ok() {
+            return Ok(());
+        }
+        let problem = rounds.borrow().clone();
+        Err(problem.map_or(Error::Unreachable { tried: Vec::new() }, Error::cause))
+    }
+
     /// Has an outbox that is in use try at once.
     pub(crate) fn hasten_outbox(&self) {
         self.writes().sending.iter().for_each(|(it, _)| it.wake.notify_one());
@@ -47,7 +76,8 @@ impl Group {
 
 impl Outbox {
     /// Returns once it is stored, which needs no server. If `id` is one of the last
-    /// [1,024](crate::OUTBOX_ITEMS_MAX), nothing is added. An id has at most 256 bytes.
+    /// [1,024](crate::OUTBOX_ITEMS_MAX), nothing is added, but an item that a loss has taken is sent again.
+    /// An id has at most 256 bytes.
     pub async fn add(&self, id: &str, stream: StreamId, content: Content) -> Result<(), Error> {
         content.check_size()?;
         if id.len() > ID_BYTES_MAX {
@@ -56,20 +86,22 @@ impl Outbox {
             return Err(Error::CannotWait);
         }
         let draft = self.0.sign_until(stream, content, UNSIGNED, None);
-        {
-            let record = &mut self.0.writes().record;
-            if let Some(item) = record.get(id).cloned() {
-                // Its repeat may have come before what it answers was back.
-                if matches!(item.status, Status::Refused(_)) && !item.landings.is_empty() {
-                    record.change(&item, |it| it.status = Status::Waiting);
-                }
-            } else {
+        self.0.with_record(|record, sight| {
+            let Some(item) = record.get(id).cloned() else {
                 record.note_retraction(&draft.entry);
-                if !record.add(id, draft) {
-                    return Err(Error::OutboxFull);
-                }
+                return record.add(id, draft).then_some(()).ok_or(Error::OutboxFull);
+            };
+            // A refused repeat may have come before what it answers was back.
+            let is_said_again = match item.status {
+                Status::Refused(_) => true,
+                Status::Lost | Status::Sent { .. } => item.kind == Kind::Message,
+                _ => false,
+            };
+            if is_said_again && item.meant().is_some() && sight.may_be_lost(&item) {
+                record.change(&item, |it| it.status = Status::Waiting);
             }
-        }
+            Ok(())
+        })?;
         self.changed().await
     }
 
@@ -173,15 +205,28 @@ impl Outbox {
     }
 }
 
+/// Whether `error` holds messages back, but neither removals nor a leave.
+fn lacks_room(error: &Error) -> bool {
+    matches!(error.clone().cause(), Error::OverQuota { .. } | Error::Full { .. })
+}
+
 async fn run(group: WeakGroup, sending: Arc<Sending>) {
     let mut failures = 0;
     while let Some(group) = group.upgrade() {
-        let [removals, own] =
-            [Scope::Removals, Scope::Outbox].map(|scope| Courier { group: &group, scope });
+        let [removals, own, passing] = [Scope::Removals, Scope::Outbox, Scope::Passing]
+            .map(|scope| Courier { group: &group, scope });
         let before = removals.work() + own.work();
         let round = async {
+            // A removal that is refused again wakes this loop, which must still pause.
+            if failures == 0 && own.work() > 0 {
+                group.revive_removals().await?;
+            }
             group.restore_removals().await?;
-            if own.work() > 0 { own.round().await.map(drop) } else { Ok(()) }
+            let outcome = if own.work() > 0 { own.round().await.map(drop) } else { Ok(()) };
+            if outcome.as_ref().is_err_and(lacks_room) && !passing.queues().is_empty() {
+                passing.round().await?;
+            }
+            outcome
         };
         // Also with no work, since another process may have done it.
         sending.problem.send_replace(round.await.err());

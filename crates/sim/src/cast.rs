@@ -133,6 +133,7 @@ impl Cast {
             home,
             name: address.into(),
             authors: self.authors.clone(),
+            asks_before_repeating: false,
             spot_check_after: self.stage.plan.spot_check_after,
             ..Options::default()
         };

@@ -156,9 +156,9 @@ export abstract class MemberCalls {
     return this.writer.writeOnceKnown(stream, retraction(this, this.parts.requester, stream, position));
   }
 
-  /** Purges the messages in ascending, disjoint `ranges`. A range of one position also takes a name or topic in use. */
-  purge(this: Group, stream: Hash, ranges: readonly Range[]): Promise<Receipt> {
-    return this.write(stream, { kind: "Purge", ranges });
+  /** Purges the messages in ascending, disjoint `ranges`. A range of one position also takes a name or topic in use. Throws `NotPurged`. */
+  async purge(this: Group, stream: Hash, ranges: readonly Range[]): Promise<Receipt> {
+    return this.writer.purge(stream, { kind: "Purge", ranges });
   }
 
   /** Removes a member of lower rank. */

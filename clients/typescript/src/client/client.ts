@@ -54,8 +54,8 @@ export interface Options {
    */
   readonly protectsOwnership?: boolean;
   /**
-   * Has the outbox fail a message that a loss took as `Lost`, for its user to retry. The same loss may have taken a
-   * retraction or a purge that this device never saw.
+   * Has the outbox list a message that a loss took in `Group.lost`, and not repeat it unasked. Turn it off only for texts
+   * that may come back although they were purged: the purge may be lost too.
    */
   readonly asksBeforeRepeating?: boolean;
 }
@@ -88,7 +88,7 @@ export class Client {
       spotCheckAfterMs = 60_000,
       vouches = true,
       protectsOwnership = true,
-      asksBeforeRepeating = false,
+      asksBeforeRepeating = true,
     } = options;
     if (!fits(name, LIMITS.labelBytes)) throw new RangeError(`a name has at most ${LIMITS.labelBytes} bytes`);
     if (!(spotCheckAfterMs > 0)) throw new RangeError("spotCheckAfterMs must be more than 0");

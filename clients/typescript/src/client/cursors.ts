@@ -3,6 +3,7 @@
 
 import type { Commit } from "../verify/slots.js";
 import type { Hash } from "../wire/state.js";
+import type { Rewinds } from "./losses.js";
 import { type Cursor, left, merged, type Progress, rewound } from "./progress.js";
 import { type SavedTrail, Trail } from "./trail.js";
 
@@ -152,12 +153,19 @@ export class GroupCursors {
     for (const cursors of [this.kept, this.session]) cursors?.rewind(stream, position, commits);
   }
 
+  /** The same for a new numbering. That is saved with the cursors, so a merge can tell whose are from before it. */
+  renumber(stream: Hash, position: bigint): void {
+    for (const cursors of [this.kept, this.session]) cursors?.rewind(stream, position, position);
+  }
+
   /** Takes on what another process has read. */
-  merge(saved: SavedCursors): void {
+  merge(saved: SavedCursors, rewinds?: Rewinds): void {
+    for (const [stream, position] of rewinds?.ours ?? []) this.renumber(stream, position);
     if (this.isCleared) return;
     const { kept } = this;
-    for (const [stream, read] of [...saved.left.map(([id, at]) => [id, left(at)] as const), ...saved.cursors]) {
-      const limit = this.rewinds.get(stream);
+    for (const [stream, stored] of [...saved.left.map(([id, at]) => [id, left(at)] as const), ...saved.cursors]) {
+      const [limit, back] = [this.rewinds.get(stream), rewinds?.theirs.get(stream)];
+      const read = back === undefined ? stored : rewound(stored, back);
       kept.set(
         stream,
         merged(

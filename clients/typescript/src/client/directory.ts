@@ -52,7 +52,7 @@ export class Directory {
   /** Nor is it of use while it lacks this record, which a link names. */
   private wanted: Hash | null = null;
   /** Once it has, an answer that is under way may continue the branch that was left. */
-  private hasChangedBranch = false;
+  hasChangedBranch = false;
   /** The proof from the last rival branch that was met. */
   evidence: Uint8Array | null = null;
   /** Until then, a request through the home carries the chain, which spares the home a far call. */

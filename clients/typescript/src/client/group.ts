@@ -30,7 +30,7 @@ import { noteJoins, withdrawTexts } from "./record/notes.js";
 import { Repeats } from "./repeat.js";
 import { isAboutTime, Requester } from "./requester.js";
 import { GroupRouter } from "./router.js";
-import { readSaved, writeSaved } from "./saved.js";
+import { readSaved, type Saved, writeSaved } from "./saved.js";
 import { Follower, type GroupParts, type Session, type View } from "./session.js";
 import { Keeper, type Store } from "./store.js";
 import { never } from "./timing.js";
@@ -44,6 +44,8 @@ export class Group extends OwnerCalls {
   /** @internal */
   readonly writer: Writer;
   private readonly repeats: Repeats;
+  /** What another process has stored on a rival branch. It stays in the store, unless this one has changed branch too. */
+  private rival: Saved | null = null;
   /** @internal How far the user has read, on this device or another. See `Client.inbox`. */
   markers: readonly Marker[] = [];
   /** @internal Each is called when the user has made a commit in `stream`, or opened a session. */
@@ -67,7 +69,11 @@ export class Group extends OwnerCalls {
     const cursors = new GroupCursors();
     const write = () => {
       const items = requester.record.all();
-      return { text: this.saveHandled(), done: () => requester.record.noteStored(items) };
+      const rival = !directory.hasChangedBranch && this.rival;
+      const text = rival
+        ? writeSaved({ ...rival, record: requester.record.saved(), markers: this.markers })
+        : this.saveHandled();
+      return { text, done: () => requester.record.noteStored(items) };
     };
     const keeper = new Keeper({ merge: (stored) => this.merge(stored), write });
     const acted = (stream?: Hash) => {
@@ -90,8 +96,8 @@ export class Group extends OwnerCalls {
     };
     const courier = new Courier(this.parts);
     this.repeats = new Repeats(this.parts, courier);
-    this.writer = new Writer(this.parts, this.repeats);
     this.outbox = new Outbox(this.parts, courier, this.repeats);
+    this.writer = new Writer(this.parts, this.repeats, this.outbox);
     directory.crossed = (old, next) => {
       this.parts.reader.crossLoss(old, next);
       this.outbox.hasten();
@@ -105,7 +111,7 @@ export class Group extends OwnerCalls {
     if (saved.chain.records.length > 0) directory.learn(saved.chain);
     for (const [server, silence] of saved.silences) directory.silences.set(server, silence);
     reader.restore(saved);
-    group.parts.requester.losses.merge(saved.losses);
+    group.parts.requester.losses.merge(null, saved.losses);
     cursors.merge(saved);
     group.parts.requester.record.merge(saved.record);
     group.markers = saved.markers;
@@ -176,19 +182,20 @@ export class Group extends OwnerCalls {
     this.parts.requester.record.merge(saved.record);
     this.outbox.start();
     this.markers = mergeMarkers(this.markers, saved.markers);
+    this.rival = null;
     try {
       if (saved.chain.records.length > 0) this.parts.directory.learn(saved.chain);
     } catch (error) {
+      if (error instanceof OtherBranch) this.rival = saved;
       if (error instanceof OtherBranch || error instanceof Behind) return;
       throw error;
     }
     const [{ chain }, { losses }] = [this, this.parts.requester];
     const theirs = chain?.tenures.findLast(({ record }) => chain.hashes.indexOf(record) < saved.chain.records.length);
-    losses.merge(saved.losses);
+    this.parts.cursors.merge(saved, losses.merge(chain, saved.losses));
     // The other process may not have heard of a loss.
     if (chain && theirs && !chain.continues(theirs.record)) losses.setAside(chain, [...saved.heads, ...saved.receipts]);
     else this.parts.reader.merge(saved);
-    this.parts.cursors.merge(saved);
   }
 
   /** The longest chain that has verified. */
@@ -302,7 +309,7 @@ export class Group extends OwnerCalls {
   /**
    * Those of the user's last commits that a declared loss has taken as far as this client has heard, in the order to
    * `repeat` them in. Bans, kicks, purges, retractions and revocations come first, and any other write repeats those before
-   * it leaves. All else keeps its order. The outbox repeats its own, so those are left out.
+   * it leaves. All else keeps its order. Of the outbox's items it has only the messages, since the outbox repeats the rest.
    */
   lost(): Lost[] {
     return this.parts.requester.fates.lost();

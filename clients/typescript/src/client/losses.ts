@@ -19,6 +19,9 @@ export const SavedLosses = struct({
 });
 export type SavedLosses = Infer<typeof SavedLosses>;
 
+/** Where each side of a merge must deliver its streams again from, since the other's numbering stands. */
+export type Rewinds = Record<"ours" | "theirs", Map<Hash, bigint>>;
+
 /** Whether the change from `old` to `next` brings a loss, or leaves a branch that has one. */
 export function crossesLoss(old: Chain, next: Chain): boolean {
   return (old.current.loss > 0 || next.current.loss > 0) && !next.continues(old.current.record);
@@ -50,27 +53,44 @@ export class Losses {
   follow(chain: Chain, stream: Hash, next: Numbering): { survivors: Held[]; rewind: bigint | null } {
     const survivors = this.aside.filter(([place, head]) => head.stream === stream && isIn(place, chain, next));
     if (survivors.length > 0) this.aside = this.aside.filter((it) => !survivors.includes(it));
+    return { survivors: survivors.map(([, head]) => head), rewind: this.renumber(stream, next) };
+  }
+
+  private renumber(stream: Hash, next: Numbering): bigint | null {
     const old = this.numbering(stream);
-    const index = old.parting(next);
     if (next.base > 0n) this.numberings.set(stream, next);
     else this.numberings.delete(stream);
-    // A new loss lies beyond every cursor. But a later copy, or a branch that wins, can bring back commits that a cursor
-    // has passed over.
-    const rewind = index !== null && next.position(index) - index <= old.base ? next.position(index) : null;
-    return { survivors: survivors.map(([, head]) => head), rewind };
+    return broughtBack(old, next);
   }
 
   saved(): SavedLosses {
     return { numberings: [...this.numberings], aside: this.aside };
   }
 
-  /** Takes on what was saved, beyond what is known here. */
-  merge({ numberings, aside }: SavedLosses): void {
-    for (const [stream, { losses, base }] of numberings)
-      if (base > this.numbering(stream).base) this.numberings.set(stream, new Numbering(losses, base));
+  /** Takes on what was saved, beyond what is known here. Gives where the cursors of each side must go back to. */
+  merge(chain: Chain | null, { numberings, aside }: SavedLosses): Rewinds {
+    const saved = new Map(numberings.map(([stream, { losses, base }]) => [stream, new Numbering(losses, base)]));
+    const rewinds: Rewinds = { ours: new Map(), theirs: new Map() };
+    const present = chain && positionIn(chain.current, 0n);
+    for (const stream of new Set([...saved.keys(), ...this.numberings.keys()])) {
+      const [ours, theirs] = [this.numbering(stream), saved.get(stream) ?? Numbering.PLAIN];
+      const isNews = ours.base !== present && (theirs.base === present || theirs.base > ours.base);
+      const position = isNews ? this.renumber(stream, theirs) : broughtBack(theirs, ours);
+      if (position !== null) rewinds[isNews ? "ours" : "theirs"].set(stream, position);
+    }
     const ids = new Set(this.aside.map(([, { id }]) => id));
     this.aside = [...this.aside, ...aside.filter(([, { id }]) => !ids.has(id))].slice(-ASIDE_MAX);
+    return rewinds;
   }
+}
+
+/**
+ * The first commit that a cursor under `old` may have passed over. A new loss lies beyond every cursor, but a later copy,
+ * or a branch that wins, can bring commits back.
+ */
+function broughtBack(old: Numbering, next: Numbering): bigint | null {
+  const index = old.parting(next);
+  return index !== null && next.position(index) - index <= old.base ? next.position(index) : null;
 }
 
 function isIn({ record, position }: Place, chain: Chain, numbering: Numbering): boolean {

@@ -3,6 +3,7 @@
 import { removedBy } from "../rules/entry.js";
 import { LIMITS } from "../rules/limits.js";
 import { isAuthorsText, purgesOf } from "../rules/moderation.js";
+import { hasLastingText } from "../rules/text.js";
 import type { Addressed, Content, Entry } from "../wire/entries.js";
 import type { Hash, Key } from "../wire/state.js";
 import { errorForEntry, Refused } from "./errors.js";
@@ -42,12 +43,20 @@ export async function raiders(group: Group, raid: Raid): Promise<Map<Key, { name
 /**
  * Pauses the invite, bans its raiders, and purges their messages and names since that time. For a raid on the group it
  * also purges in each of the user's circles but the `unmoderated`. It goes on past a refusal, and names the raiders
- * who are `unbanned` and the streams that are `unpurged`. After an error it can be repeated.
+ * who are `unbanned`, the streams that are `unpurged`, and the commits whose text is `lasting`.
+ * After an error it can be repeated.
  */
 export async function clearRaid(
   group: Group,
   raid: Raid,
-): Promise<{ banned: number; purged: number; unmoderated: Hash[]; unbanned: Key[]; unpurged: Hash[] }> {
+): Promise<{
+  banned: number;
+  purged: number;
+  unmoderated: Hash[];
+  unbanned: Key[];
+  unpurged: Hash[];
+  lasting: [Hash, bigint][];
+}> {
   await group.write(raid.stream, { kind: "PauseInvite", key: raid.invite, is_paused: true }).catch((error: unknown) => {
     // Only a moderator is told that it is gone, and it then admits nobody.
     if (!(error instanceof Refused && error.refusal === "NoSuchTarget")) throw error;
@@ -59,20 +68,23 @@ export async function clearRaid(
   // They wrote until they were banned, so the history is read again.
   const [authors, cleared] = [
     new Set(found.keys()),
-    { banned: bans.length - unbanned.length, purged: 0, unmoderated: [] as Hash[] },
+    { banned: bans.length - unbanned.length, purged: 0, unmoderated: [] as Hash[], lasting: [] as [Hash, bigint][] },
   ];
   for (const { state, member } of (await group.snapshot()).streams) {
     const { stream } = state.head;
     if (raid.stream !== group.id && raid.stream !== stream) continue;
     if (member.role === "Member") cleared.unmoderated.push(stream);
-    else cleared.purged += await purgeTexts(group, stream, authors, raid.since, () => unpurged.add(stream));
+    else {
+      const { count, lasting } = await purgeTexts(group, stream, authors, raid.since, () => unpurged.add(stream));
+      [cleared.purged, cleared.lasting] = [cleared.purged + count, [...cleared.lasting, ...lasting]];
+    }
   }
   return { ...cleared, unbanned, unpurged: [...unpurged] };
 }
 
-/** Purges the messages and names of `authors` from the time `since` and the user's floor on, and says how many. */
+/** Purges the messages and names of `authors` from the time `since` and the user's floor on, and says how many. It removes the application keys that they set last. */
 export async function purgeAuthors(group: Group, stream: Hash, authors: ReadonlySet<Key>, since = 0): Promise<number> {
-  return purgeTexts(group, stream, authors, since);
+  return (await purgeTexts(group, stream, authors, since)).count;
 }
 
 async function purgeTexts(
@@ -81,17 +93,24 @@ async function purgeTexts(
   authors: ReadonlySet<Key>,
   since: number,
   beyondRights?: () => void,
-): Promise<number> {
-  const texts: [bigint, boolean][] = [];
-  for await (const [position, entry] of scan(group, stream, since))
-    if (authors.has(entry.author) && isAuthorsText(entry)) texts.push([position, entry.content.kind === "Message"]);
+): Promise<{ count: number; lasting: [Hash, bigint][] }> {
+  const [texts, lasting, keys] = [[] as [bigint, boolean][], [] as [Hash, bigint][], new Set<string>()];
+  for await (const [position, entry] of scan(group, stream, since)) {
+    const [{ content }, isTheirs] = [entry, authors.has(entry.author)];
+    if (isTheirs && isAuthorsText(entry)) texts.push([position, content.kind === "Message"]);
+    else if (isTheirs && hasLastingText(entry)) lasting.push([stream, position]);
+    if (content.kind !== "Set" || content.value.kind !== "Key") continue;
+    if (isTheirs && content.value.value) keys.add(content.value.name);
+    else keys.delete(content.value.name);
+  }
   let count = texts.length;
   const leaveOut = (purge: Content) => {
     if (purge.kind === "Purge") for (const { start, end } of purge.ranges) count -= Number(end - start);
     beyondRights?.();
   };
-  await writeAll(group, stream, purgesOf(texts), beyondRights && leaveOut);
-  return count;
+  const unsettings = [...keys].map((name): Content => ({ kind: "Set", value: { kind: "Key", name, value: null } }));
+  await writeAll(group, stream, [...purgesOf(texts), ...unsettings], beyondRights && leaveOut);
+  return { count, lasting };
 }
 
 /** Retracts all the user's messages and names in one stream, also those of earlier stays, and says how many. */

@@ -9,6 +9,7 @@ import type { Refusal } from "../wire/frames.js";
 import { type Hash, type Policy, ZERO } from "../wire/state.js";
 import type { Courier } from "./courier/courier.js";
 import { Scope } from "./courier/scope.js";
+import { Full, OverQuota, Unreachable } from "./errors.js";
 import { stamped } from "./record/decisions.js";
 import { DISCARDED, hasFailed, type Item, isWaiting, meant, unsigned } from "./record/item.js";
 import { noteRetraction } from "./record/notes.js";
@@ -16,7 +17,7 @@ import type { WriteRecord } from "./record/record.js";
 import { UNSIGNED } from "./record/rules.js";
 import type { Repeats } from "./repeat.js";
 import type { GroupParts } from "./session.js";
-import { pause } from "./timing.js";
+import { never, pause, within } from "./timing.js";
 
 const ID_BYTES_MAX = 256;
 
@@ -65,6 +66,16 @@ function shown(item: Item): Outgoing[] {
   return [{ ...common, status: "Failed", failure: status.kind === "Refused" ? status.refusal : status.kind }];
 }
 
+/** A refused repeat may have come before what it answers was back. */
+function mayBeSaidAgain({ status, kind, addressed }: Item): boolean {
+  return (
+    addressed !== null && (status.kind === "Refused" || (kind === "Message" && ["Lost", "Sent"].includes(status.kind)))
+  );
+}
+
+/** Whether `error` holds messages back, but neither removals nor a leave. */
+const lacksRoom = (error: unknown) => error instanceof OverQuota || error instanceof Full;
+
 /** Lands each item once, and those of one stream in order. With a `Store` that holds across restarts too. */
 export class Outbox {
   /** What the last try met, if it failed. The outbox tries again by itself. */
@@ -89,7 +100,7 @@ export class Outbox {
     this.saved.changed = () => this.changed();
   }
 
-  /** Returns once it is stored, which needs no server. If `id` is one of the last 1,024, nothing is added. */
+  /** Returns once it is stored, which needs no server. If `id` is one of the last 1,024, nothing is added, but an item that a loss has taken is sent again. */
   async add(id: string, stream: Hash, content: Content): Promise<void> {
     if (!fits(id, ID_BYTES_MAX)) throw new RangeError(`an id has at most ${ID_BYTES_MAX} bytes`);
     // The store would give back another.
@@ -98,8 +109,7 @@ export class Outbox {
     if (takesTurn(content) || tightensHistory(content))
       throw new RangeError("that content is signed for the stream as it is now, so `write` it");
     const known = this.saved.get(id);
-    // Its repeat may have come before what it answers was back.
-    if (known?.status.kind === "Refused" && known.landings.length > 0)
+    if (known && mayBeSaidAgain(known) && this.parts.requester.fates.mayBeLost(known))
       this.saved.change(known, { status: { kind: "Waiting" } });
     if (!known) {
       const salt = stamped(randomHex(16), content, this.parts.requester.deadline());
@@ -198,6 +208,23 @@ export class Outbox {
     this.start();
   }
 
+  /** @internal Waits for the items that leaving `stream` would have refused, unless there is no room for them. */
+  async flush(stream: Hash): Promise<void> {
+    const { directory, user } = this.parts;
+    const earlier = this.saved
+      .all()
+      .filter((it) => !it.isPlain && isWaiting(it) && [it.stream, directory.group].includes(stream));
+    if (earlier.length === 0 || !this.isInUse || this.isClosed) return;
+    const isDone = (it: Item) =>
+      this.saved.latest(it)?.status.kind !== "Waiting" || (lacksRoom(this.problem) && it.kind !== "Removal");
+    let stop = () => {};
+    const done = new Promise<true>((resolve) => {
+      stop = this.onChange(() => earlier.every(isDone) && resolve(true));
+    });
+    this.hasten();
+    if (!(await within(done, user.timeLimitMs, never()).finally(stop))) throw this.problem ?? new Unreachable([]);
+  }
+
   /** Begins no more tries, so that the process can end while items wait. */
   close(): void {
     this.isClosed = true;
@@ -224,7 +251,7 @@ export class Outbox {
     for (let failures = 0; work() > 0 && this.isInUse && !this.isClosed; ) {
       this.pause = new AbortController();
       const waiting = this.saved.all().filter(isWaiting);
-      this.problem = await this.round().then(
+      this.problem = await this.round(failures === 0).then(
         () => null,
         (error: unknown) => error,
       );
@@ -236,9 +263,17 @@ export class Outbox {
     this.pause = null;
   }
 
-  private async round(): Promise<void> {
+  private async round(isFirstTry: boolean): Promise<void> {
+    // A removal that is refused again wakes the outbox, which must still pause.
+    if (isFirstTry) await this.repeats.reviveRemovals();
     await this.repeats.restoreRemovals();
-    if (this.scope.work() > 0) await this.courier.round(this.scope);
+    try {
+      if (this.scope.work() > 0) await this.courier.round(this.scope);
+    } catch (error) {
+      const passing = new Scope(this.parts.requester, "Passing");
+      if (lacksRoom(error) && passing.queues().size > 0) await this.courier.round(passing);
+      throw error;
+    }
   }
 
   private changed(): void {

@@ -1,9 +1,37 @@
-// Cutting a purge down to the positions that a declared loss has left.
+// What a purge cannot take: lasting text, and the positions that a declared loss has not left.
 
 import type { Range } from "../rules/positions.js";
+import { hasLastingText } from "../rules/text.js";
 import type { Hash } from "../wire/state.js";
 import type { GroupParts } from "./session.js";
 import { never } from "./timing.js";
+
+const READS_AT_ONCE = 8;
+
+/** `purge` sent nothing, since a position that it names singly has text that would stay. */
+export class NotPurged extends Error {
+  override readonly name = "NotPurged";
+
+  constructor(readonly position: bigint) {
+    super(
+      `nothing was purged: position ${position} holds an application key, or a name or a topic from 0.4.0 or before, which no purge can take`,
+    );
+  }
+}
+
+export async function refuseLasting({ reader }: GroupParts, stream: Hash, ranges: readonly Range[]): Promise<void> {
+  const singles = ranges.filter(({ start, end }) => end === start + 1n).map(({ start }) => start);
+  while (singles.length > 0) {
+    const some = singles.splice(0, READS_AT_ONCE);
+    const views = await Promise.all(
+      some.map((start) => reader.read(stream, { kind: "From", start, count: 1 }, never())),
+    ).catch(() => null);
+    // A purge is also the remedy for history that cannot be read.
+    if (!views) return;
+    for (const { position, entry } of views.flatMap(({ page }) => page))
+      if (some.includes(position) && entry && hasLastingText(entry)) throw new NotPurged(position);
+  }
+}
 
 /**
  * What takes the parts of `ranges` that the last snapshot of `stream` did not show to be lost, and no more. A range that

@@ -599,7 +599,7 @@ export class GroupReader {
     for (const { state, storedMember, page, numbering } of answer.streams) {
       const { survivors, rewind } = this.requester.losses.follow(chain, state.head.stream, numbering);
       for (const head of survivors) receipts.add(head);
-      if (rewind !== null) this.cursors.rewind(state.head.stream, rewind);
+      if (rewind !== null) this.cursors.renumber(state.head.stream, rewind);
       // Its head waits for `admit`.
       if (!hasRoom && state.head.stream !== chain.group && !this.has(state.head.stream)) continue;
       const from = held.get(state.head.stream);

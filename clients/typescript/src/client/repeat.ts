@@ -26,6 +26,30 @@ export class Repeats {
     this.removals = new Scope(parts.requester, "Removals");
   }
 
+  /**
+   * Has each lost removal be due again that was refused for want of what is now back: the user's place or role, or the
+   * member to put out. Only a read can tell, and they are few.
+   */
+  async reviveRemovals(): Promise<void> {
+    const { fates, record, userKey } = this.parts.requester;
+    const targetOf = (item: Item) => {
+      const [{ status }, content] = [item, meant(item)];
+      return status.kind === "Refused" && status.refusal === "NoSuchTarget" && content?.kind === "Kick"
+        ? content.user
+        : userKey;
+    };
+    for (const [stream, items] of fates.thwarted()) {
+      const users = [...new Set([userKey, ...items.map(targetOf)])];
+      const rows = await this.parts.reader.members(stream, users, never()).catch((error: unknown) => {
+        // Otherwise no removal could land there, and one stream holds up no other.
+        if (error instanceof Unreachable) throw error;
+      });
+      const role = rows?.get(userKey)?.role;
+      for (const item of items.filter((it) => role && rows?.has(targetOf(it))))
+        if (role !== "Member" || meant(item)?.kind === "Retract") record.change(item, { judged: null });
+    }
+  }
+
   /** Repeats the user's lost removals. Null if there are none. */
   restoreRemovals(): Promise<unknown> | null {
     if (this.removals.work() === 0) return null;

@@ -61,7 +61,7 @@ export class Requester {
   receipted: (stream: Hash) => void = () => {};
 
   constructor(
-    private readonly user: User,
+    readonly user: User,
     private readonly directory: Directory,
     private readonly router: GroupRouter,
   ) {}

@@ -30,13 +30,18 @@ const proven = {
   silences: list(pair(Key, Silence)),
 };
 const numbered = { ...proven, left: list(pair(Hash, Cursor)), losses: SavedLosses };
-const Saved = struct({ ...numbered, record: SavedRecord, markers: list(Marker), trails: list(pair(Hash, SavedTrail)) });
+const Version6 = struct({
+  ...numbered,
+  record: SavedRecord,
+  markers: list(Marker),
+  trails: list(pair(Hash, SavedTrail)),
+});
 /** Written by release 0.5.0. */
 const Version5 = struct({ ...numbered, lists: ReleasedLists, markers: list(Marker) });
 /** Written by release 0.4.0. */
 export const Version4 = struct(proven);
 const NO_LOSSES: SavedLosses = { numberings: [], aside: [] };
-type Saved = Omit<Infer<typeof Saved>, "unused">;
+export type Saved = Omit<Infer<typeof Version6>, "unused">;
 export type SavedHeads = Pick<Saved, "heads" | "receipts" | "own" | "statements">;
 const Version3 = struct(resumed);
 /** Written by releases 0.2.0 and 0.3.0. */
@@ -53,13 +58,13 @@ export function heldIn({ heads, receipts, own, statements }: SavedHeads): { head
 }
 
 export function writeSaved(saved: Saved): string {
-  return base64urlnopad.encode(encode(pair(u8, Saved), [VERSION, { ...saved, unused: 0 }]));
+  return base64urlnopad.encode(encode(pair(u8, Version6), [VERSION, { ...saved, unused: 0 }]));
 }
 
 export function readSaved(text: string): Saved {
   try {
     const bytes = base64urlnopad.decode(text.trim());
-    if (bytes[0] === VERSION) return decode(Saved, bytes.subarray(1));
+    if (bytes[0] === VERSION) return decode(Version6, bytes.subarray(1));
     if (bytes[0] === 5) {
       const { lists, ...old } = decode(Version5, bytes.subarray(1));
       return { ...old, record: recordOf(lists), trails: [] };

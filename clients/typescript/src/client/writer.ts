@@ -22,7 +22,8 @@ import {
   Stopped,
   Unreachable,
 } from "./errors.js";
-import { survivors } from "./purges.js";
+import type { Outbox } from "./outbox.js";
+import { refuseLasting, survivors } from "./purges.js";
 import { epochOf, followsRemovals, mayNameEpoch, stamped } from "./record/decisions.js";
 import { unsigned } from "./record/item.js";
 import { noteLeaving, notePurge } from "./record/notes.js";
@@ -46,6 +47,7 @@ export class Writer {
   constructor(
     private readonly parts: GroupParts,
     private readonly repeats: Repeats,
+    private readonly outbox: Outbox,
   ) {
     const { timeLimitMs } = parts.user;
     this.timing = new Turns(timeLimitMs);
@@ -70,6 +72,14 @@ export class Writer {
     return written;
   }
 
+  purge(stream: Hash, given: Extract<Content, { kind: "Purge" }>): Promise<Receipt> {
+    checkSize(given);
+    const content = decode(Content, encode(Content, given)) as typeof given;
+    return this.writes.hold((place) =>
+      refuseLasting(this.parts, stream, content.ranges).then(() => this.writePurge(stream, content, place)),
+    );
+  }
+
   /** For content that takes a request to make. It has its place at once. */
   writeOnceKnown(stream: Hash, content: Promise<Content>): Promise<Receipt> {
     return this.writeSigned(content.then((known) => this.signOwn(stream, known)));
@@ -85,6 +95,7 @@ export class Writer {
   }
 
   private async writeInTurn(stream: Hash, content: Content, place: Place): Promise<Receipt> {
+    if (content.kind === "Leave") await this.outbox.flush(stream);
     for (let corrections = 0; ; corrections++) {
       try {
         return await this.writeSigned(this.sign(stream, content), place);
@@ -205,8 +216,10 @@ export class Writer {
   private async send(entries: readonly Addressed[], signal: AbortSignal, limitMs: number): Promise<Result[]> {
     const { requester, keeper } = this.parts;
     const own = entries.filter(({ entry }) => entry.author === requester.userKey);
-    const restoring = own.some(({ entry }) => followsRemovals(entry.content)) && this.repeats.restoreRemovals();
-    if (restoring) await restoring;
+    if (own.some(({ entry }) => followsRemovals(entry.content))) {
+      await this.repeats.reviveRemovals();
+      await this.repeats.restoreRemovals();
+    }
     const news = own.filter((it) => noteLeaving(requester.record, it, headPosition(this.parts, it.stream)));
     requester.record.trim();
     // Nothing sends it again until it is stored, so a store that fails need not stop it.

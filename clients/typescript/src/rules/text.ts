@@ -39,6 +39,13 @@ export function isStripped({ annex }: Unsigned): boolean {
   return annex.covers.some(isHash);
 }
 
+/** Whether it holds text that no purge takes: an application key, or a name or a topic from before format 3. */
+export function hasLastingText({ content, version }: Entry): boolean {
+  return (
+    (content.kind === "Set" && content.value.kind === "Key") || (version < FORMAT_3 && textsOf(content).some(Boolean))
+  );
+}
+
 /** Whether each text has its cover, and all or none are stripped. */
 export function coversFit(entry: Entry): boolean {
   const [{ covers }, stripped] = [entry.annex, isStripped(entry)];

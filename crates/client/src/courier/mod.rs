@@ -22,9 +22,11 @@ use crate::record::{Outgoing, Status};
 #[derive(Clone, Copy)]
 pub(crate) enum Scope<'a> {
     Outbox,
+    /// The outbox's removals that wait only behind messages, for which there is no room.
+    Passing,
     /// Those that a loss has taken, whichever way they were first sent.
     Removals,
-    /// One that the user has asked to repeat.
+    /// One that the user has asked to repeat, and the outbox's creation of its circle.
     One(&'a Outgoing),
 }
 
@@ -63,7 +65,12 @@ impl Courier<'_> {
         match self.scope {
             Scope::Outbox => !item.is_plain,
             Scope::Removals => item.kind == Kind::Removal && !item.landings.is_empty(),
-            Scope::One(one) => one.key() == item.key(),
+            Scope::Passing => !item.is_plain && item.kind != Kind::Message,
+            Scope::One(one) => {
+                let is_its_circle =
+                    item.is_creation() && item.landings.iter().any(|it| it.stream == one.stream);
+                one.key() == item.key() || !one.is_plain && !item.is_plain && is_its_circle
+            }
         }
     }
 
@@ -79,18 +86,23 @@ impl Courier<'_> {
     }
 
     /// Each stream's waiting items, unless its circle has yet to be made again.
-    fn queues(&self) -> BTreeMap<StreamId, Vec<Arc<Outgoing>>> {
+    pub fn queues(&self) -> BTreeMap<StreamId, Vec<Arc<Outgoing>>> {
         let (record, mut queues) = (&self.group.writes().record, BTreeMap::<_, Vec<_>>::new());
         let lost = record.lost_circles();
         for item in record.all().iter().filter(|it| it.status == Status::Waiting && self.covers(it))
         {
             if item.is_creation()
-                || !matches!(self.scope, Scope::Outbox)
+                || item.is_plain
+                || matches!(self.scope, Scope::Removals)
                 || !lost.contains_key(&item.stream)
             {
                 queues.entry(item.stream).or_default().push(item.clone());
             }
         }
+        for queue in queues.values_mut().filter(|_| matches!(self.scope, Scope::Passing)) {
+            queue.truncate(queue.iter().take_while(|it| it.kind == Kind::Removal).count());
+        }
+        queues.retain(|_, queue| !queue.is_empty());
         queues
     }
 }

@@ -49,7 +49,7 @@ impl Courier<'_> {
         self.persist().await?;
         // What is signed for a new epoch stays here until the lost items are back ahead of it.
         let removals = Self { scope: Scope::Removals, ..*self };
-        let is_behind = matches!(self.scope, Scope::Outbox) && removals.work() > 0;
+        let is_behind = matches!(self.scope, Scope::Outbox | Scope::Passing) && removals.work() > 0;
         if is_behind || !self.due().is_empty() || review.breaks != group.reader().breaks {
             group.hasten_outbox();
             return Ok(Vec::new());

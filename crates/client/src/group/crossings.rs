@@ -1,11 +1,11 @@
 //! What becomes of heads and cursors when the chain or a stream crosses a declared loss.
 
 use guildhall_protocol::verify::VerifiedStream;
-use guildhall_protocol::{Chain, Head, index_of};
+use guildhall_protocol::{Chain, Head};
 
 use crate::group::Reader;
 use crate::state::heads::SignedHead;
-use crate::state::losses::Place;
+use crate::state::losses::{Place, brought_back};
 
 impl Reader {
     /// Follows the chain's change from `old`. Across a loss, what was asked or verified before says
@@ -33,15 +33,15 @@ impl Reader {
             self.heads.receipts.insert(SignedHead { head, statement });
         }
         let old = self.losses.numbering(id);
-        let Some(index) = old.parting(new) else { return };
+        if old.parting(new).is_none() {
+            return;
+        }
         match new.is_plain() {
             true => self.losses.numberings.remove(&id),
             false => self.losses.numberings.insert(id, new.clone()),
         };
-        // A new loss lies beyond every cursor. But a later copy, or a branch that wins, can bring
-        // back commits that a cursor has passed over.
-        if new.position(index) <= old.position(index_of(u64::MAX)) {
-            self.deliver_again(id, new.position(index));
+        if let Some(position) = brought_back(&old, new) {
+            self.deliver_again(id, position);
         }
     }
 }

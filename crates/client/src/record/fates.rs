@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use guildhall_protocol::{Chain, Numbering, StreamId, Time};
+use guildhall_protocol::{Chain, Content, Numbering, Refusal, StreamId, Time};
 
 use super::decisions::Kind;
 use super::item::{Landing, Outgoing, Status};
@@ -71,6 +71,27 @@ impl Record {
         let all =
             self.all().iter().filter(|it| it.kind == Kind::Message).flat_map(|it| &it.landings);
         all.filter(|it| it.stream == stream).map(|it| (it.position, it.time)).collect()
+    }
+
+    /// Each stream's lost removals whose repeat has failed for want of another lost commit.
+    pub fn thwarted(&self, sight: Sight<'_>) -> BTreeMap<StreamId, Vec<Arc<Outgoing>>> {
+        let mut all = BTreeMap::<_, Vec<_>>::new();
+        for item in self.all().iter().filter(|it| it.kind == Kind::Removal) {
+            let may_pass = match item.status {
+                Status::Refused(Refusal::NoSuchTarget) => {
+                    matches!(item.meant(), Some(Content::Kick { .. }))
+                }
+                Status::Refused(
+                    Refusal::NotAllowed | Refusal::Guarded | Refusal::NoAccess | Refusal::NotMember,
+                )
+                | Status::Unknown => item.meant().is_some(),
+                _ => false,
+            };
+            if may_pass && !item.is_moot && sight.may_be_lost(item) {
+                all.entry(item.stream).or_default().push(item.clone());
+            }
+        }
+        all
     }
 
     pub fn has_removals(&self) -> bool {

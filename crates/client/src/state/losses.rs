@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use guildhall_protocol::{Chain, Hash, Head, Numbering, Signed, Statement, StreamId};
+use guildhall_protocol::{Chain, Hash, Head, Numbering, Signed, Statement, StreamId, index_of};
 use serde::{Deserialize, Serialize};
 
 use crate::state::heads::{Heads, SignedHead};
@@ -32,6 +32,12 @@ impl Place {
 }
 
 pub(crate) type Aside = (Place, Head, Arc<Signed<Statement>>);
+
+/// The first commit that a cursor under `old` may have passed over. A new loss lies beyond every
+/// cursor, but a later copy, or a branch that wins, can bring commits back.
+pub(crate) fn brought_back(old: &Numbering, new: &Numbering) -> Option<u64> {
+    Some(new.position(old.parting(new)?)).filter(|it| *it <= old.position(index_of(u64::MAX)))
+}
 
 /// See the module.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -66,14 +72,24 @@ impl Losses {
         true
     }
 
-    /// Takes what `other` has changed since `base`.
-    pub fn merge(&mut self, other: Self, base: &Self) {
+    /// Where cursors that were kept beside these numberings must go back to, beside those of `later`.
+    pub fn rewinds_for(&self, later: &Self) -> Vec<(StreamId, u64)> {
+        let all = self.numberings.iter();
+        all.filter_map(|(&id, old)| Some((id, brought_back(old, &later.numbering(id))?))).collect()
+    }
+
+    /// Takes what `other` has changed since `base`, but no numbering in place of one under `chain`.
+    pub fn merge(&mut self, other: &Self, base: &Self, chain: Option<&Chain>) {
         let is_new = |it: &(Place, Head, _)| {
             self.aside.iter().chain(&base.aside).all(|old| (old.0, old.1) != (it.0, it.1))
         };
-        self.aside.extend(Vec::from_iter(other.aside.into_iter().filter(is_new)));
-        let changed = other.numberings.into_iter().filter(|(id, it)| *it != base.numbering(*id));
-        self.numberings.extend(changed);
+        self.aside.extend(Vec::from_iter(other.aside.iter().filter(|it| is_new(it)).cloned()));
+        for (&id, theirs) in &other.numberings {
+            let is_latest = chain.is_some_and(|it| self.numbering(id).is_under(it.current()));
+            if !is_latest && *theirs != base.numbering(id) {
+                self.numberings.insert(id, theirs.clone());
+            }
+        }
         trail::merge(&mut self.trails, &other.trails);
     }
 }

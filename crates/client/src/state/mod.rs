@@ -146,9 +146,15 @@ impl GroupState {
             true => self.set_heads_aside(&other),
             false => other.set_heads_aside(self),
         }
-        self.losses.merge(other.losses, &base.losses);
         if is_ahead {
             (self.chain, self.card) = (other.chain, other.card);
+        }
+        let own = Losses { numberings: self.losses.numberings.clone(), ..Losses::default() };
+        self.losses.merge(&other.losses, &base.losses, self.chain.as_ref());
+        let mut base_cursors = base.cursors.clone();
+        for (stream, position) in own.rewinds_for(&self.losses) {
+            self.cursors.rewind(stream, position);
+            base_cursors.rewind(stream, position);
         }
         other.hints.retain(|hint| !self.hints.contains(hint) && !base.hints.contains(hint));
         self.hints.append(&mut other.hints);
@@ -157,8 +163,10 @@ impl GroupState {
         self.heads = heads.store();
         let rewinds = self.rewinds.strip_prefix(&base.rewinds[..]).unwrap_or(&self.rewinds);
         // The other's position in those streams may lie in the history that was given up.
-        rewinds.iter().for_each(|&(stream, position)| other.cursors.rewind(stream, position));
-        self.cursors.merge(&base.cursors, &other.cursors);
+        for &(stream, position) in rewinds.iter().chain(&other.losses.rewinds_for(&self.losses)) {
+            other.cursors.rewind(stream, position);
+        }
+        self.cursors.merge(&base_cursors, &other.cursors);
         self.cursors.trim(&mut self.losses.trails);
     }
 

@@ -137,10 +137,13 @@ impl Group {
             return self.write_once_known(stream, async { Ok(content) }).await;
         }
         let writer = Writer::ordered(self);
-        let earlier = writer.earlier();
+        let (group, earlier) = (self.clone(), writer.earlier());
         let writing = writer.hold(CORRECTIONS_MAX + 1, |mut place| async move {
             // An earlier write may end the turn.
             earlier.await;
+            if content == Content::Leave {
+                group.flush_outbox(stream).await?;
+            }
             let mut corrections = 0..CORRECTIONS_MAX;
             loop {
                 match place.write(stream, content.clone()).await {

@@ -11,7 +11,7 @@ use futures::future::{join_all, try_join_all};
 use guildhall_protocol::limits::{PURGE_POSITIONS_MAX, PURGE_RANGES_MAX, READS_MAX};
 use guildhall_protocol::verify::{Commit, Receipt};
 use guildhall_protocol::{
-    Class, Content, Entry, Positions, PublicKey, Refusal, Role, StreamId, Time, Window,
+    Class, Content, Entry, Positions, PublicKey, Refusal, Role, Setting, StreamId, Time, Window,
 };
 
 use crate::error::refused;
@@ -59,6 +59,18 @@ pub struct Cleared {
     pub unbanned: Vec<PublicKey>,
     /// The streams in which the user may not purge all of it.
     pub unpurged: Vec<StreamId>,
+    /// Their commits whose text [no purge can take](Entry::has_lasting_text).
+    pub lasting: Vec<(StreamId, u64)>,
+}
+
+/// What some authors have left in a stream.
+#[derive(Default)]
+struct Traces {
+    /// Positions, each with whether it holds a message.
+    texts: Vec<(u64, bool)>,
+    lasting: Vec<(StreamId, u64)>,
+    /// What removes the application keys that still have their values.
+    unsettings: Vec<Content>,
 }
 
 impl Group {
@@ -142,9 +154,12 @@ impl Group {
             match stream.member().role {
                 Role::Member => cleared.unmoderated.push(stream.id()),
                 _ => {
-                    let texts = self.texts_of(stream.id(), &raiders, raid.since).await?;
+                    let Traces { texts, lasting, unsettings } =
+                        self.traces_of(stream.id(), &raiders, raid.since).await?;
+                    let contents = [purges(&texts), unsettings].concat();
                     let refused =
-                        self.write_allowed(stream.id(), &purges(&texts), is_beyond_rights).await?;
+                        self.write_allowed(stream.id(), &contents, is_beyond_rights).await?;
+                    cleared.lasting.extend(lasting);
                     let left =
                         refused.iter().flat_map(|it| it.content.purged().into_owned()).flatten();
                     cleared.purged += texts.len() - left.count();
@@ -156,32 +171,50 @@ impl Group {
     }
 
     /// Purges the messages and names of `authors` from the time `since` and the user's floor on, and
-    /// says how many. After an error it can be repeated.
+    /// says how many. It removes the application keys that they set last. After an error it can be repeated.
     pub async fn purge_authors(
         &self,
         stream: StreamId,
         authors: &BTreeSet<PublicKey>,
         since: Time,
     ) -> Result<usize, Error> {
-        let texts = self.texts_of(stream, authors, since).await?;
-        self.write_all(stream, &purges(&texts)).await.map(|()| texts.len())
+        Ok(self.clear_authors(stream, authors, since).await?.purged)
     }
 
-    /// Their positions, each with whether it holds a message.
-    async fn texts_of(
+    /// The same, and it also names what lasts.
+    pub async fn clear_authors(
         &self,
         stream: StreamId,
         authors: &BTreeSet<PublicKey>,
         since: Time,
-    ) -> Result<Vec<(u64, bool)>, Error> {
-        let mut texts = Vec::new();
+    ) -> Result<Cleared, Error> {
+        let Traces { texts, lasting, unsettings } = self.traces_of(stream, authors, since).await?;
+        self.write_all(stream, &[purges(&texts), unsettings].concat()).await?;
+        Ok(Cleared { purged: texts.len(), lasting, ..Cleared::default() })
+    }
+
+    async fn traces_of(
+        &self,
+        stream: StreamId,
+        authors: &BTreeSet<PublicKey>,
+        since: Time,
+    ) -> Result<Traces, Error> {
+        let (mut traces, mut keys) = (Traces::default(), BTreeSet::new());
         let note = |position, entry: &Entry| {
-            if authors.contains(&entry.author) && entry.is_authors_text() {
-                texts.push((position, entry.content.class() == Class::Message));
+            let is_theirs = authors.contains(&entry.author);
+            if is_theirs && entry.is_authors_text() {
+                traces.texts.push((position, entry.content.class() == Class::Message));
+            } else if is_theirs && entry.has_lasting_text() {
+                traces.lasting.push((stream, position));
+            }
+            if let Content::Set(Setting::Key { name, value }) = &entry.content {
+                keys.remove(name);
+                keys.extend((is_theirs && value.is_some()).then(|| name.clone()));
             }
         };
         self.scan(stream, since, note).await?;
-        Ok(texts)
+        let unset = |name| Content::Set(Setting::Key { name, value: None });
+        Ok(Traces { unsettings: keys.into_iter().map(unset).collect(), ..traces })
     }
 
     /// Shows `each` every readable entry from the time `since` to the head, in order, with its position.

@@ -1,17 +1,26 @@
 //! Purging ranges of positions, some of which a declared loss may have taken.
 
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use guildhall_protocol::limits::{PAGE_SLOTS_MAX, READS_MAX};
 use guildhall_protocol::verify::Receipt;
-use guildhall_protocol::{Content, Naming, Positions, Refusal, StreamId, Window};
+use guildhall_protocol::{Content, Entry, Naming, Positions, Refusal, StreamId, Window};
 
-use crate::{Error, Group, Writer};
+use crate::{Direction, Error, Group, Writer};
 
 impl Group {
     /// Purges the messages in ascending, disjoint `ranges`, which may span lost positions, and the names
     /// and topics there that are no longer in use. A range of one position also takes one that is.
     pub async fn purge(&self, stream: StreamId, ranges: Vec<Positions>) -> Result<Receipt, Error> {
+        Content::Purge { ranges: ranges.clone() }.check_size()?;
         let position = ranges.last().map_or(0, |range| range.end.saturating_sub(1));
         let group = self.clone();
         let purging = Writer::ordered(self).hold(2, |mut place| async move {
+            let singles = ranges.iter().filter(|it| it.end.checked_sub(it.start) == Some(1));
+            let singles = Vec::from_iter(singles.cloned());
+            // A purge is also the remedy for history that cannot be read.
+            if let Ok(Some(position)) = group.first_lasting(stream, singles).await {
+                return Err(Error::NotPurged { position });
+            }
             let whole = Content::Purge { ranges: ranges.clone() };
             let mut outcome = place.write(stream, whole.clone()).await;
             let has_loss = group.chain().is_some_and(|chain| chain.current().loss > 0);
@@ -34,6 +43,28 @@ impl Group {
             })
         });
         purging.await
+    }
+
+    /// The first readable position in `ranges` whose text no purge can take.
+    pub async fn first_lasting(
+        &self,
+        stream: StreamId,
+        ranges: Vec<Positions>,
+    ) -> Result<Option<u64>, Error> {
+        let search = |range| async move {
+            let mut pages = self.pages(stream, range, Direction::Forwards, PAGE_SLOTS_MAX);
+            while let Some(page) = pages.next().await? {
+                if let Some(it) =
+                    page.iter().find(|it| it.entry().is_some_and(Entry::has_lasting_text))
+                {
+                    return Ok(Some(it.position()));
+                }
+            }
+            Ok::<_, Error>(None)
+        };
+        let searches = Vec::from_iter(ranges.into_iter().map(|it| search(it).boxed()));
+        let found = futures::stream::iter(searches).buffered(READS_MAX / 2).boxed();
+        Ok(found.try_collect::<Vec<_>>().await?.into_iter().flatten().min())
     }
 
     /// What takes the parts of `ranges` that the last snapshot of `stream` did not show to be lost,

@@ -1,10 +1,11 @@
-//! Which of the user's plain writes a declared loss has taken, and committing them again.
+//! Which of the user's writes a declared loss has taken, and committing them again.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use guildhall_protocol::verify::Receipt;
-use guildhall_protocol::{Addressed, Content, Refusal, Time};
+use guildhall_protocol::{Addressed, Content, Refusal, Role, Time};
 
 use crate::ask::CORRECTIONS_MAX;
 use crate::courier::{Courier, Scope};
@@ -27,7 +28,7 @@ pub struct Lost {
 }
 
 impl Lost {
-    fn of(item: &Outgoing, sight: Sight<'_>) -> Option<Self> {
+    fn of(group: &Group, item: &Outgoing, sight: Sight<'_>) -> Option<Self> {
         let (last, addressed) = (item.landings.last()?, item.addressed.as_ref()?);
         // The chain outlives the stream's commit.
         let is_kept = matches!(&addressed.entry.content, Content::PassOwnership { user, record: Some(_) }
@@ -35,7 +36,9 @@ impl Lost {
         // A later copy may give it something to do again. A removal is then taken up unasked.
         let is_told =
             item.is_told && (item.is_moot || item.kind == Kind::Removal || sight.is_judged(item));
-        (item.is_plain && !is_told && !is_kept && sight.may_be_lost(item)).then(|| Self {
+        let is_users_choice = item.is_plain
+            || item.kind == Kind::Message && group.client().options().asks_before_repeating;
+        (is_users_choice && !is_told && !is_kept && sight.may_be_lost(item)).then(|| Self {
             position: last.position,
             time: last.time,
             addressed: addressed.clone().into(),
@@ -48,10 +51,10 @@ impl Group {
     /// Those of the user's last commits that are lost as far as this client has heard, in the order
     /// to [repeat](Self::repeat) them in. Bans, kicks, purges, retractions and revocations come first,
     /// and any other write repeats those before it leaves. All else keeps its order.
-    /// The outbox repeats its own, so those are left out.
+    /// Of the outbox's items it has only the messages, since the outbox repeats the rest.
     pub fn lost(&self) -> Vec<Lost> {
         let mut lost = self.with_record(|record, sight| {
-            Vec::from_iter(record.all().iter().filter_map(|it| Lost::of(it, sight)))
+            Vec::from_iter(record.all().iter().filter_map(|it| Lost::of(self, it, sight)))
         });
         lost.sort_by_key(|it| Kind::of(&it.addressed.entry.content) != Kind::Removal);
         lost
@@ -60,7 +63,7 @@ impl Group {
     fn listed(&self, lost: &Lost) -> Option<Arc<Outgoing>> {
         self.with_record(|record, sight| {
             let item = record.at(lost.addressed.stream, lost.position)?;
-            Lost::of(item, sight).map(|_| item.clone())
+            Lost::of(self, item, sight).map(|_| item.clone())
         })
     }
 
@@ -122,6 +125,36 @@ impl Group {
             }
             (Some(Content::Revoke { key }), Some(Content::Invite { key: same, .. })) => key == same,
             _ => false,
+        })
+    }
+
+    /// Has each lost removal be due again that was refused for want of what is now back: the user's
+    /// place or role, or the member to put out. Only a read can tell, and they are few.
+    pub(crate) fn revive_removals(&self) -> BoxFuture<'_, Result<(), Error>> {
+        Box::pin(async {
+            let user = self.client().user();
+            let target = |item: &Outgoing| match (item.status, item.meant()) {
+                (Status::Refused(Refusal::NoSuchTarget), Some(Content::Kick { user })) => *user,
+                _ => user,
+            };
+            for (stream, items) in self.with_record(|record, sight| record.thwarted(sight)) {
+                let users = BTreeSet::from_iter(items.iter().map(|it| target(it)).chain([user]));
+                let rows = match self.members(stream, &Vec::from_iter(users)).await {
+                    Ok(rows) => rows,
+                    Err(error) if error.is_passing() => return Err(error),
+                    // No removal could land there, and one stream holds up no other.
+                    Err(_) => continue,
+                };
+                let Some(own) = rows.get(&user) else { continue };
+                for item in items.iter().filter(|it| rows.contains_key(&target(it))) {
+                    if own.role != Role::Member
+                        || matches!(item.meant(), Some(Content::Retract { .. }))
+                    {
+                        self.writes().record.change(item, |it| it.judged = None);
+                    }
+                }
+            }
+            Ok(())
         })
     }
 

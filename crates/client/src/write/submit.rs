@@ -132,6 +132,7 @@ impl Group {
         }
         let own = || entries.iter().filter(|it| it.entry.author == self.client().user());
         if own().any(|it| follows_removals(&it.entry.content)) {
+            self.revive_removals().await?;
             self.restore_removals().await?;
         }
         let mut is_news = false;

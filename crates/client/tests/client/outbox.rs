@@ -7,7 +7,8 @@ use std::sync::atomic::{AtomicI32, Ordering};
 use futures::FutureExt;
 use futures::future::try_join_all;
 use guildhall_client::{
-    Direction, Error, FileStore, Group, GroupState, OUTBOX_ITEMS_MAX, Status, Store, Text, View,
+    Direction, Error, FileStore, Group, GroupState, OUTBOX_ITEMS_MAX, Options, Status, Store, Text,
+    View,
 };
 use guildhall_protocol::{Content, Policy, Refusal, Request, Rule, Setting};
 use guildhall_testhost::run;
@@ -48,7 +49,8 @@ impl Device {
     pub async fn in_world(world: Federation, via_home: bool) -> Self {
         let (user, session) = world.member(via_home).await;
         let file = Mutex::new(serde_json::to_string(&session.group().state()).unwrap()).into();
-        Self { world, user, file }
+        let options = Options { asks_before_repeating: false, ..user.client.options().clone() };
+        Self { user: world.device(user.key, options), world, file }
     }
 
     async fn start_for(&self, updates: i32) -> Group {

@@ -85,6 +85,34 @@ fn an_item_or_a_batch_that_is_over_the_quota_holds_up_no_other() {
 }
 
 #[test]
+fn a_retraction_and_a_leave_pass_messages_that_wait_for_room() {
+    run(async {
+        let device = Device::new(Policy::Full).await;
+        let (group, stream) = (device.start().await, device.world.stream);
+        let secret = Content::Message { content_type: "text/plain".into(), body: "secret".into() };
+        let secret = group.sign(stream, secret).await.unwrap();
+        let salt_hash = secret.entry.salt_hash();
+        let position = group.commit(secret).await.unwrap().position();
+        device.user.net.rewrite(&device.world.first, move |request, frame| match request {
+            Request::Submit(it)
+                if it
+                    .entries
+                    .iter()
+                    .any(|it| matches!(it.entry.content, Content::Message { .. })) =>
+            {
+                vec![Frame::Problem(Problem::Full)]
+            }
+            _ => vec![frame],
+        });
+        let outbox = group.outbox();
+        outbox.add_text("log", stream, "log").await.unwrap();
+        outbox.add("oops", stream, Content::Retract { position, salt_hash }).await.unwrap();
+        group.leave(stream).await.unwrap();
+        assert!(matches!(outbox.get("oops").unwrap().status, Status::Sent { .. }));
+    });
+}
+
+#[test]
 fn a_failed_item_outlasts_any_number_of_sent_ones() {
     run(async {
         let device = Device::new(Policy::Full).await;

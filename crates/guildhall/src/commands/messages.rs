@@ -105,8 +105,10 @@ async fn purge_authors(
         authors.insert(visit.find_user_or_former(user).await?.key);
     }
     visit.warn_of_floor(account.output, since.unwrap_or(0));
-    let count = visit.group.purge_authors(visit.stream, &authors, since.unwrap_or(0)).await;
-    counted(account.output, "Purged", count.map_err(|it| repeatable(it, since))?);
+    let cleared = visit.group.clear_authors(visit.stream, &authors, since.unwrap_or(0)).await;
+    let cleared = cleared.map_err(|it| repeatable(it, since))?;
+    counted(account.output, "Purged", cleared.purged);
+    super::purge::warn_of_lasting(account.output, &cleared.lasting);
     Ok(())
 }
 

@@ -1,17 +1,15 @@
 //! Purging by position, and saying what no purge can take.
 
-use futures::{StreamExt, TryStreamExt, stream};
-use guildhall_client::{Direction, Error};
-use guildhall_protocol::limits::{PAGE_SLOTS_MAX, PURGE_RANGES_MAX, READS_MAX};
-use guildhall_protocol::{Entry, Positions, Refusal, Role};
+use guildhall_client::{Error, LASTING};
+use guildhall_protocol::limits::PURGE_RANGES_MAX;
+use guildhall_protocol::{Positions, Refusal, Role, StreamId};
 
 use super::saved;
 use crate::account::Account;
 use crate::failure::{Failure, Kind, Outcome};
-use crate::visit::{Place, Visit};
-
-const LASTING: &str =
-    "an application key, or a name or a topic from 0.4.0 or before, which no purge can take";
+use crate::names::short;
+use crate::output::Output;
+use crate::visit::Place;
 
 pub async fn positions(account: &mut Account, place: &Place, named: Vec<Positions>) -> Outcome {
     let visit = account.visit(place).await?;
@@ -26,7 +24,7 @@ pub async fn positions(account: &mut Account, place: &Place, named: Vec<Position
         return Err(Failure::new(Kind::Refused, cause).next("set the group's name again first"));
     }
     // A purge is also the remedy for history that cannot be read.
-    let mut lasting = first_lasting(&visit, &singles).await;
+    let mut lasting = visit.group.first_lasting(visit.stream, singles).await;
     if let Ok(Some(position)) = lasting {
         let cause = format!("nothing was purged: position {position} holds {LASTING}");
         return Err(Failure::new(Kind::Refused, cause).next("leave that position out"));
@@ -46,15 +44,11 @@ pub async fn positions(account: &mut Account, place: &Place, named: Vec<Position
         saved(account.output, "Purged", receipt);
     }
     if lasting.is_ok() {
-        lasting = first_lasting(&visit, &ranges).await;
+        lasting = visit.group.first_lasting(visit.stream, ranges).await;
     }
     match lasting {
         Ok(None) => {}
-        Ok(Some(position)) => {
-            account
-                .output
-                .warn(format_args!("text stays, first at position {position}: {LASTING}"));
-        }
+        Ok(Some(position)) => warn_of_lasting(account.output, &[(visit.stream, position)]),
         Err(error) => {
             account.output.warn(format_args!("cannot tell whether any text stays: {error}"))
         }
@@ -62,19 +56,13 @@ pub async fn positions(account: &mut Account, place: &Place, named: Vec<Position
     Ok(())
 }
 
-async fn first_lasting(visit: &Visit, ranges: &[Positions]) -> Result<Option<u64>, Error> {
-    let search = async |range: Positions| {
-        let mut pages = visit.group.pages(visit.stream, range, Direction::Forwards, PAGE_SLOTS_MAX);
-        while let Some(page) = pages.next().await? {
-            if let Some(it) = page.iter().find(|it| it.entry().is_some_and(Entry::has_lasting_text))
-            {
-                return Ok(Some(it.position()));
-            }
-        }
-        Ok::<_, Error>(None)
-    };
-    let found = stream::iter(ranges.to_vec()).map(search).buffered(READS_MAX / 2);
-    Ok(found.try_collect::<Vec<_>>().await?.into_iter().flatten().min())
+pub fn warn_of_lasting(output: Output, lasting: &[(StreamId, u64)]) {
+    for (stream, position) in lasting.chunk_by(|one, next| one.0 == next.0).map(|it| it[0]) {
+        output.warn(format_args!(
+            "in {} text stays, first at position {position}: {LASTING}",
+            short(stream)
+        ));
+    }
 }
 
 /// A position by itself also takes a name that is in use, so it is never merged with a range.

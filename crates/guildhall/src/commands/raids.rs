@@ -56,7 +56,7 @@ impl ClearRaid {
             });
         }
         let failure = |error| super::repeatable(error, Some(since));
-        let Cleared { banned, purged, unmoderated, unbanned, unpurged } =
+        let Cleared { banned, purged, unmoderated, unbanned, unpurged, lasting } =
             visit.group.clear_raid(&raid).await.map_err(failure)?;
         // The rest of a leaked link would let any member into its circles.
         if !is_link(&self.invite) {
@@ -73,6 +73,7 @@ impl ClearRaid {
                 Err(error) => return Err(failure(error).after_change()),
             }
         }
+        super::purge::warn_of_lasting(output, &lasting);
         if !unmoderated.is_empty() {
             let circles = Vec::from_iter(unmoderated.iter().map(short)).join(", ");
             output.warn(format_args!(

@@ -97,7 +97,11 @@ fn an_outbox_whose_write_is_the_first_to_meet_a_loss_keeps_its_order() {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let group = runtime.block_on(async {
         let environment = Environment::from(&system_host(NetOptions::user()));
-        let options = Options { home: Some(home.hint.clone()), ..Options::default() };
+        let options = Options {
+            home: Some(home.hint.clone()),
+            asks_before_repeating: false,
+            ..Options::default()
+        };
         let client = Client::new(SecretKey::from_seed([1; 32]), environment, options);
         client.register("bot").await.unwrap();
         client.join(&link.parse().unwrap(), &View::default()).await.unwrap().group().clone()

@@ -5,17 +5,24 @@ import { type Item, isCreation, isWaiting, keyOf } from "../record/item.js";
 import type { Requester } from "../requester.js";
 
 export class Scope {
-  /** `Removals` are those that a loss has taken, whichever way they were first sent. An item is one that the user repeats. */
+  /**
+   * `Passing` are the outbox's removals that wait only behind messages, for which there is no room. `Removals` are those
+   * that a loss has taken, whichever way they were first sent. An item is one that the user repeats, and brings the outbox's
+   * creation of its circle with it.
+   */
   constructor(
     private readonly requester: Requester,
-    private readonly of: "Outbox" | "Removals" | Item,
+    private readonly of: "Outbox" | "Passing" | "Removals" | Item,
   ) {}
 
   private items(): Item[] {
     const [{ of }, all] = [this, this.requester.record.all()];
     if (of === "Outbox") return all.filter(({ isPlain }) => !isPlain);
     if (of === "Removals") return all.filter(({ kind, landings }) => kind === "Removal" && landings.length > 0);
-    return all.filter((item) => keyOf(item) === keyOf(of));
+    if (of === "Passing") return all.filter(({ isPlain, kind }) => !isPlain && kind !== "Message");
+    const isItsCircle = (it: Item) =>
+      !it.isPlain && isCreation(it) && it.landings.some(({ stream }) => stream === of.stream);
+    return all.filter((item) => keyOf(item) === keyOf(of) || (!of.isPlain && isItsCircle(item)));
   }
 
   /** How many items wait, or may have to. */
@@ -37,17 +44,21 @@ export class Scope {
 
   /** Whether lost items must be back before any of these leaves. */
   get isBehind(): boolean {
-    return this.due().length > 0 || (this.of === "Outbox" && new Scope(this.requester, "Removals").work() > 0);
+    return (
+      this.due().length > 0 ||
+      ((this.of === "Outbox" || this.of === "Passing") && new Scope(this.requester, "Removals").work() > 0)
+    );
   }
 
   /** Each stream's waiting items, unless its circle has yet to be made again. */
   queues(): Map<Hash, Item[]> {
     const { fates } = this.requester;
     fates.settle();
-    const [queues, lost] = [new Map<Hash, Item[]>(), fates.lostCircles()];
+    const [queues, lost, ended] = [new Map<Hash, Item[]>(), fates.lostCircles(), new Set<Hash>()];
     for (const item of this.items().filter(isWaiting)) {
-      if (this.of === "Outbox" && !isCreation(item) && lost.has(item.stream)) continue;
-      if (!queues.get(item.stream)?.push(item)) queues.set(item.stream, [item]);
+      if (this.of !== "Removals" && !item.isPlain && !isCreation(item) && lost.has(item.stream)) continue;
+      if (this.of === "Passing" && item.kind !== "Removal") ended.add(item.stream);
+      if (!ended.has(item.stream) && !queues.get(item.stream)?.push(item)) queues.set(item.stream, [item]);
     }
     return queues;
   }

@@ -4,9 +4,11 @@ import { type Numbering, positionIn } from "../../rules/positions.js";
 import type { Chain } from "../../verify/chain.js";
 import type { Addressed } from "../../wire/entries.js";
 import type { Hash } from "../../wire/state.js";
-import { type Item, isCreation, isWaiting, type Landing, sentAt, unsigned } from "./item.js";
+import { type Item, isCreation, isWaiting, type Landing, meant, sentAt, unsigned } from "./item.js";
 import type { WriteRecord } from "./record.js";
 import { FATES, type Fate, fateOf } from "./rules.js";
+
+const WANTS_OF_RIGHTS = ["NotAllowed", "Guarded", "NoAccess", "NotMember", "Unknown"];
 
 /** One of the user's own commits that a declared loss has taken. */
 export interface Lost {
@@ -21,6 +23,7 @@ export interface Lost {
 /** What a client has heard of a group's losses. */
 interface Sight {
   readonly chain: Chain | null;
+  readonly user: { readonly asksBeforeRepeating: boolean };
   readonly losses: { numbering(stream: Hash): Numbering };
 }
 
@@ -52,7 +55,7 @@ export class Fates {
     return FATES.findLast((fate) => fates.includes(fate));
   }
 
-  private mayBeLost(item: Item): boolean {
+  mayBeLost(item: Item): boolean {
     const fate = this.of(item);
     return item.status.kind !== "Discarded" && (fate === "Lost" || fate === "Doubtful");
   }
@@ -68,12 +71,13 @@ export class Fates {
     return item.status.kind === "Sent" || (item.kind === "Removal" && !this.isJudged(item));
   }
 
-  /** The plain write as `lost` lists it, if it does. */
+  /** The write as `lost` lists it, if it does. */
   listed(item: Item): Lost | null {
     const [{ addressed }, last] = [item, item.landings.at(-1)];
     // A later copy may give it something to do again. A removal is then taken up unasked.
     const isTold = item.isTold && (item.isMoot || item.kind === "Removal" || this.isJudged(item));
-    if (!addressed || !last || !item.isPlain || isTold || !this.mayBeLost(item)) return null;
+    const isUsersChoice = item.isPlain || (item.kind === "Message" && this.sight.user.asksBeforeRepeating);
+    if (!addressed || !last || !isUsersChoice || isTold || !this.mayBeLost(item)) return null;
     const { content } = addressed.entry;
     // The chain outlives the stream's commit.
     if (content.kind === "PassOwnership" && content.record && content.user === this.sight.chain?.owner) return null;
@@ -85,6 +89,20 @@ export class Fates {
     const rank = ({ kind }: Item) => Number(kind !== "Removal");
     const ordered = this.record.all().sort((one, other) => rank(one) - rank(other));
     return ordered.flatMap((item) => this.listed(item) ?? []);
+  }
+
+  /** Each stream's lost removals whose repeat has failed for want of another lost commit. */
+  thwarted(): Map<Hash, Item[]> {
+    const all = new Map<Hash, Item[]>();
+    for (const item of this.record.all().filter(({ kind, isMoot }) => kind === "Removal" && !isMoot)) {
+      const [failure, kind] = [
+        item.status.kind === "Refused" ? item.status.refusal : item.status.kind,
+        meant(item)?.kind,
+      ];
+      const mayPass = failure === "NoSuchTarget" ? kind === "Kick" : kind && WANTS_OF_RIGHTS.includes(failure);
+      if (mayPass && this.mayBeLost(item) && !all.get(item.stream)?.push(item)) all.set(item.stream, [item]);
+    }
+    return all;
   }
 
   /** The write that has been at `position`. */

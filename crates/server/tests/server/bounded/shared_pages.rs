@@ -114,7 +114,12 @@ fn a_block_that_the_authority_no_longer_reads_for_a_home_still_obeys_a_purge() {
         let meter = scene.first.meter();
         assert_eq!(is_shown().await, [true; 6]);
         assert_eq!(meter.times_sent(home.key(), "PURGED"), 1);
-        scene.owner.purge(scene.stream, vec![0..1, position..position + 1]).await.unwrap();
+        let ranges = vec![0..1, position..position + 1];
+        scene
+            .owner
+            .write(scene.stream, guildhall_protocol::Content::Purge { ranges })
+            .await
+            .unwrap();
         assert_eq!(is_shown().await, [false; 6]);
         // The store has the purge by now.
         sleep(seconds(35)).await;

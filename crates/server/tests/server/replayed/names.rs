@@ -52,3 +52,22 @@ fn no_moderator_purges_the_name_that_a_group_was_founded_with_while_it_is_in_use
         assert!(history(&scene.owner, stream).await[0].entry().unwrap().is_stripped());
     });
 }
+
+#[test]
+fn no_purge_leaves_an_application_key_unsaid() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (rude, stream, owner) = (scene.member().await, scene.stream, &scene.owner);
+        let key = |name: &str| Setting::Key { name: name.into(), value: Some("text".into()) };
+        owner.set(stream, Setting::KeysOpen(true)).await.unwrap();
+        let position = rude.group.set(stream, key("abuse")).await.unwrap().position();
+        for author in [&rude.group, owner] {
+            author.set(stream, key("mended")).await.unwrap();
+        }
+        let purged = owner.purge(stream, one(position..position + 1)).await;
+        assert_eq!(purged, Err(Error::NotPurged { position }));
+        let cleared = owner.clear_authors(stream, &[rude.id].into(), 0).await.unwrap();
+        assert_eq!(cleared.lasting, [(stream, position), (stream, position + 1)]);
+        assert!(owner.snapshot().await.unwrap().streams()[0].settings().keys.keys().eq(["mended"]));
+    });
+}

@@ -207,7 +207,9 @@ fn a_lost_entry_that_has_landed_again_is_not_repeated_and_an_old_one_is_signed_a
 fn an_outbox_repeats_what_each_loss_takes_once_and_nothing_that_was_retracted() {
     run(async {
         let (scene, _home, _) = witnessed().await;
-        let (site, stream, outbox) = (&scene.first, scene.stream, scene.owner.outbox());
+        let options = Options { asks_before_repeating: false, ..Options::default() };
+        let owner = scene.device(&key_of("owner"), options).group;
+        let (site, stream, outbox) = (&scene.first, scene.stream, owner.outbox());
         let say = async |id| {
             outbox.add_text(id, stream, id).await.unwrap();
             let Status::Sent { position, .. } = outbox.landed(id).await.unwrap().status else {
@@ -219,20 +221,19 @@ fn an_outbox_repeats_what_each_loss_takes_once_and_nothing_that_was_retracted() 
         let early = back_up(site).await;
         say("a").await;
         let late = back_up(site).await;
-        let retraction = scene.owner.retract(stream, say("retracted").await).await.unwrap();
+        let retraction = owner.retract(stream, say("retracted").await).await.unwrap();
         say("b").await;
         // The later backup brings back the first "a", after the outbox has signed another.
         for (backup, wait_s) in [(early, 400), (late, 0)] {
             sleep(seconds(wait_s)).await;
             site.restore(&backup).await;
             reopened(site).await;
-            scene.owner.snapshot().await.unwrap();
+            owner.snapshot().await.unwrap();
             sleep(seconds(5)).await;
-            let page =
-                scene.owner.read(stream, Window::From { start, count: 99 }).await.unwrap().page;
+            let page = owner.read(stream, Window::From { start, count: 99 }).await.unwrap().page;
             assert_eq!(texts(&page), ["kept", "a", "b"]);
             assert_eq!(outbox.get("retracted").unwrap().status, Status::Lost);
-            assert_eq!(lost_positions(&scene.owner), [retraction.position()]);
+            assert_eq!(lost_positions(&owner), [retraction.position()]);
         }
     });
 }

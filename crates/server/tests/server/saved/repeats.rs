@@ -4,8 +4,10 @@ use std::io;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use guildhall_client::{Error, Group, GroupState, Options, Status, Store, Text, View};
-use guildhall_protocol::{Content, Policy, PublicKey, Setting, StreamId, Window, decode, encode};
+use guildhall_client::{Error, Event, Group, GroupState, Options, Status, Store, Text, View};
+use guildhall_protocol::{
+    Content, Policy, PublicKey, Role, Setting, StreamId, Window, decode, encode,
+};
 use guildhall_server::Reopening;
 use guildhall_testhost::Image;
 use parking_lot::Mutex;
@@ -355,5 +357,133 @@ fn a_bot_can_answer_again_once_a_newcomer_with_a_retracted_name_has_repeated_the
         newcomer.group.repeat(&newcomer.group.lost().pop().unwrap()).await.unwrap();
         assert_eq!(newcomer.group.snapshot().await.unwrap().streams()[0].member().profile.name, "");
         assert_eq!(answer().await, left);
+    });
+}
+
+async fn news(group: &Group) -> Vec<String> {
+    let (mut session, mut all) = (group.resume(&View::default()).await.unwrap(), Vec::new());
+    loop {
+        match session.next().await.unwrap() {
+            Some(Event::Commits { commits, .. }) => all.extend(texts(&commits)),
+            Some(Event::CaughtUp) | None => return all,
+            _ => {}
+        }
+    }
+}
+
+#[test]
+fn a_stored_cursor_goes_back_for_a_later_copy_whichever_process_hears_of_it() {
+    for reader_saves_last in [false, true] {
+        run(async {
+            let (scene, _home, member) = witnessed().await;
+            let store = Memory::of(&member.group);
+            let reader = store.start(&member.group).await;
+            let older = back_up(&scene.first).await;
+            scene.say("kept").await;
+            let newer = back_up(&scene.first).await;
+            lose(&scene, &older).await;
+            scene.say("lost").await;
+            assert_eq!(news(&reader).await, ["lost"]);
+            reader.persist().unwrap();
+            let script = store.start(&member.group).await;
+            scene.say("lost too").await;
+            assert_eq!(news(&reader).await, ["lost too"]);
+            lose(&scene, &newer).await;
+            script.snapshot().await.unwrap();
+            let order = if reader_saves_last { [&script, &reader] } else { [&reader, &script] };
+            order.into_iter().try_for_each(Group::persist).unwrap();
+            let next = store.start(&member.group).await;
+            assert_eq!(news(&next).await, ["kept"]);
+            [&next, &script, &reader].into_iter().try_for_each(Group::persist).unwrap();
+            assert_eq!(news(&store.start(&member.group).await).await, [""; 0]);
+        });
+    }
+}
+
+#[test]
+fn an_outbox_lists_a_lost_message_whose_purge_it_may_have_missed_and_leaves_the_choice() {
+    run(async {
+        let (scene, _home, member) = witnessed().await;
+        let (bot, backup) = (&member.group, back_up(&scene.first).await);
+        let position = scene.say("lost").await + 1;
+        for text in ["purged", "repeated", "said again"] {
+            bot.outbox().add_text(text, scene.stream, text).await.unwrap();
+            bot.outbox().landed(text).await.unwrap();
+        }
+        let circle = bot.outbox().create_circle("circle", "Match", Policy::Full).await.unwrap();
+        bot.outbox().add_text("rules", circle, "rules").await.unwrap();
+        scene.owner.purge(scene.stream, Vec::from([position..position + 1; 1])).await.unwrap();
+        sleep(seconds(200)).await;
+        lose(&scene, &backup).await;
+        bot.snapshot().await.unwrap();
+        let lost = bot.lost();
+        assert_eq!(lost.len(), 4);
+        bot.repeat(&lost[3]).await.unwrap();
+        sleep(seconds(200)).await;
+        assert_eq!(said(&scene, scene.stream).await, [""; 0]);
+        bot.dismiss(&lost[0]);
+        bot.repeat(&lost[1]).await.unwrap();
+        bot.outbox().add_text("said again", scene.stream, "said again").await.unwrap();
+        bot.outbox().landed("said again").await.unwrap();
+        assert_eq!(said(&scene, scene.stream).await, ["repeated", "said again"]);
+        let circle = bot.outbox().get("circle").unwrap().stream;
+        assert_eq!(
+            (texts(&history(bot, circle).await), bot.lost()),
+            (vec!["rules".into()], vec![])
+        );
+    });
+}
+
+#[test]
+fn a_ban_that_was_refused_once_goes_ahead_of_a_write_after_its_authors_role_is_back() {
+    run(async {
+        let (scene, _home, moderator) = witnessed().await;
+        let (stream, rude) = (scene.stream, scene.member().await);
+        let backup = back_up(&scene.first).await;
+        let promote = || scene.owner.set_role(stream, moderator.id, Role::Moderator);
+        promote().await.unwrap();
+        moderator.group.ban(stream, rude.id).await.unwrap();
+        lose(&scene, &backup).await;
+        moderator.group.send_text(stream, "one").await.unwrap();
+        promote().await.unwrap();
+        moderator.group.send_text(stream, "two").await.unwrap();
+        assert_eq!(rude.group.snapshot().await.err(), Some(Error::NotMember));
+    });
+}
+
+#[test]
+fn a_kick_that_found_nobody_goes_ahead_of_a_write_after_the_lost_join_is_repeated() {
+    run(async {
+        let (scene, _home, _) = witnessed().await;
+        let backup = back_up(&scene.first).await;
+        let (kicked, lifted) = (scene.member().await, scene.member().await);
+        sleep(seconds(5)).await;
+        scene.owner.kick(scene.stream, kicked.id).await.unwrap();
+        scene.owner.ban(scene.stream, lifted.id).await.unwrap();
+        scene.owner.unban(scene.stream, lifted.id).await.unwrap();
+        lose(&scene, &backup).await;
+        scene.say("one").await;
+        for lost in scene.owner.lost() {
+            drop(scene.owner.repeat(&lost).await);
+        }
+        for user in [&kicked, &lifted] {
+            repeat_all(&user.group).await.unwrap();
+            scene.say("two").await;
+            assert_eq!(user.group.snapshot().await.err(), Some(Error::NotMember));
+        }
+    });
+}
+
+#[test]
+fn a_leave_overtakes_nothing_in_the_outbox() {
+    run(async {
+        let (scene, _home, member) = witnessed().await;
+        let (stream, outbox) = (scene.stream, member.group.outbox());
+        let long = "goodbye ".repeat(7000);
+        for id in ["a", "b", "c", "d", "e", "f"] {
+            outbox.add_text(id, stream, &long).await.unwrap();
+        }
+        member.group.leave(stream).await.unwrap();
+        assert_eq!(said(&scene, stream).await.len(), 6);
     });
 }

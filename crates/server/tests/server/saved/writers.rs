@@ -1,7 +1,7 @@
 //! Random writes, retractions, removals and returns, with crashes, two processes on each store and
 //! repeated losses, against a list of what each user was told.
 
-use guildhall_client::{Error, Group, Status, Text, View};
+use guildhall_client::{Error, Group, Options, Status, Text, View};
 use guildhall_protocol::{Content, PublicKey, Refusal};
 use guildhall_testhost::{Image, World};
 
@@ -12,6 +12,8 @@ use crate::harness::*;
 const SEEDS: u64 = 24;
 /// Each has found a bug.
 const PAST_SEEDS: [u64; 3] = [24, 33, 103];
+/// From here on the outbox repeats a lost message only when told, so later ones may be ahead of it.
+const FIRST_ASKING_SEED: u64 = 100_000;
 const STEPS: usize = 60;
 const STRANGER: PublicKey = PublicKey([7; 32]);
 
@@ -130,7 +132,10 @@ impl Play {
         let (plain, outbox): (Vec<_>, Vec<_>) = shown.partition(|it| it.starts_with("plain"));
         let age = |text: &String| (text.len(), text.clone());
         let unfailed = outbox.iter().filter(|it| !self.model.retried.contains(it));
-        assert!(unfailed.is_sorted_by_key(age), "seed {seed}: {outbox:?}");
+        assert!(
+            seed >= FIRST_ASKING_SEED || unfailed.is_sorted_by_key(age),
+            "seed {seed}: {outbox:?}"
+        );
         // A plain message is repeated only when asked, so later ones may be ahead of it.
         let mut found = [plain, outbox];
         found.iter_mut().for_each(|it| it.sort_by_key(age));
@@ -147,12 +152,20 @@ impl Play {
 
 #[test]
 fn each_write_lands_once_and_the_last_decision_stands_through_any_crashes_and_losses() {
-    let count = std::env::var("WRITES_SEEDS").map_or(SEEDS, |it| it.parse().unwrap());
-    for seed in PAST_SEEDS.into_iter().chain(0..count) {
+    let number = |name| std::env::var(name).ok().map(|it| it.parse::<u64>().unwrap());
+    let (first, count) = (number("WRITES_SEED"), number("WRITES_SEEDS").unwrap_or(SEEDS));
+    let past =
+        PAST_SEEDS.into_iter().chain((FIRST_ASKING_SEED..).take(6)).filter(|_| first.is_none());
+    for seed in past.chain((first.unwrap_or(0)..).take(count as usize)) {
+        println!("seed {seed}");
         run(async {
             let (scene, _home, member) = witnessed().await;
-            let (writer, moderator) =
-                (Device::of(&member.group).await, Device::of(&scene.owner).await);
+            let asks_before_repeating = seed >= FIRST_ASKING_SEED;
+            let options =
+                Options { asks_before_repeating, ..member.group.client().options().clone() };
+            let group =
+                scene.device(&member.key, options).group.client().restore(member.group.state());
+            let (writer, moderator) = (Device::of(&group).await, Device::of(&scene.owner).await);
             let (backups, dice) = (vec![back_up(&scene.first).await], World::new(seed));
             let mut play =
                 Play { scene, dice, writer, moderator, backups, model: Model::default() };
