@@ -180,16 +180,16 @@ export class Hall {
   private open({ state, member, numbering }: StreamView): void {
     const id = state.head.stream;
     const known = this.streams.get(id);
-    const isRenumbered = known !== undefined && known.numbering.parting(numbering) !== null;
+    const parting = known?.numbering.parting(numbering) ?? null;
     if (id === this.group.id) {
       this.people.holdTo(state.edits);
-      if (isRenumbered) this.people.refresh();
+      if (parting !== null) this.people.refresh();
       this.people.setRow(this.context.me, member);
     }
     if (known?.timeline.member.joined === member.joined) {
       this.setState(known, state);
       // A loss has taken the newest rows.
-      if (isRenumbered) known.timeline.keepOnly(numbering);
+      if (parting !== null) known.timeline.keepOnly(numbering, parting);
       this.streams.set(id, { ...known, numbering });
       return;
     }
@@ -202,7 +202,8 @@ export class Hall {
       this.noteVerified(page);
       return page.filter((commit, index) => index === 0 || !commit.isSkippable);
     };
-    const timeline = new Timeline(member, this.context, readBefore, (last) => this.markRead(last));
+    const readAt = async (start: bigint) => (await this.group.read(id, { kind: "From", start, count: 1 })).page[0];
+    const timeline = new Timeline(member, this.context, readBefore, readAt, (last) => this.markRead(last));
     timeline.root.hidden = id !== this.selected;
     byId("timelines").append(timeline.root);
     const roster = new Roster(this.group, id, this.people, () => this.drawMembers());

@@ -53,13 +53,12 @@ export class Account {
   private readonly options: {
     readonly home: Server;
     readonly transport: WebTransport;
-    readonly asksBeforeRepeating: true;
   };
   /** This tab is ending the key that its open group still uses. */
   isReplacing = false;
 
   constructor(readonly home: Home) {
-    this.options = { home, transport: new WebTransport(), asksBeforeRepeating: true };
+    this.options = { home, transport: new WebTransport() };
   }
 
   client(name = ""): Client {

@@ -1,6 +1,6 @@
 // The user's own commits that a declared loss has taken, with the offer to repeat them.
 
-import { type Content, type Group, type Lost, OutcomeUnknown, Refused } from "guildhall";
+import { type Content, type Group, type Lost, NotMember, OutcomeUnknown, Refused } from "guildhall";
 import { button, count, element, quoted } from "./dom.js";
 import { once, showProblem } from "./problems.js";
 
@@ -57,7 +57,8 @@ export class LostCommits {
   }
 
   draw(): void {
-    const all = this.group.lost();
+    // The outbox has a row for each message.
+    const all = this.group.lost().filter(({ addressed }) => addressed.entry.content.kind !== "Message");
     this.root.hidden = all.length === 0;
     const names = listed(all.map(({ addressed }) => addressed.entry.content));
     const again = button("link", () => once(again, () => this.each(all, (it) => this.repeat(it))), "Send again");
@@ -73,9 +74,13 @@ export class LostCommits {
         error instanceof OutcomeUnknown
           ? error.cause instanceof Refused
           : error instanceof Refused && error.refusal === "NoAccess";
-      if (!isTooLate || lost.addressed.entry.content.kind !== "Create") throw error;
-      this.group.dismiss(lost);
-      showProblem("it is too late to bring that circle back. Make a new one");
+      if (isTooLate && lost.addressed.entry.content.kind === "Create") {
+        this.group.dismiss(lost);
+        return showProblem("it is too late to bring that circle back. Make a new one");
+      }
+      // A refusal is about this one alone. An outage would meet the rest too, and they keep their order.
+      if (!(isTooLate || error instanceof Refused || error instanceof NotMember)) throw error;
+      showProblem(error);
     });
   }
 

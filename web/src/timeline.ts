@@ -3,6 +3,7 @@
 import { type Commit, indexOf, type Member, type Numbering, type Placed, textOf, withholds } from "guildhall";
 import { button, count, element } from "./dom.js";
 import { showProblem } from "./problems.js";
+import { outlast } from "./retry.js";
 import { commitRow, continues, dayOf, type RowContext, withheldRow } from "./rows.js";
 
 /** While the reader follows the newest, older rows are dropped. They can be loaded again. */
@@ -16,6 +17,20 @@ interface Row {
   shown: HTMLElement;
   /** The commit that has withheld its text. */
   purge: bigint | null;
+}
+
+/** Whether its row has a name or a topic that a purge can take. */
+function showsText({ entry }: Commit): boolean {
+  const kind = entry?.content.kind;
+  return (kind === "Set" || kind === "Create") && entry?.annex.covers.some((it) => it?.kind === "Salt") === true;
+}
+
+function reaches({ entry }: Commit, position: bigint): boolean {
+  const content = entry?.content;
+  if (content?.kind === "Retract") return content.position === position;
+  return (
+    !!content && "ranges" in content && content.ranges.some(({ start, end }) => start <= position && position < end)
+  );
 }
 
 export class Timeline {
@@ -37,6 +52,7 @@ export class Timeline {
     readonly member: Placed<Member>,
     private readonly context: RowContext,
     private readonly readBefore: (end: bigint) => Promise<readonly Commit[]>,
+    private readonly readAt: (position: bigint) => Promise<Commit | undefined>,
     /** Told of the last row whenever the reader is there. */
     private readonly onRead: (last: Commit) => void,
   ) {
@@ -114,8 +130,11 @@ export class Timeline {
     else this.endPx = Number.POSITIVE_INFINITY;
   }
 
-  keepOnly(numbering: Numbering): void {
+  /** `parting` is the first index whose position has changed. Commits that a later copy brings back come from there. */
+  keepOnly(numbering: Numbering, parting: bigint): void {
     const survives = (position: bigint) => numbering.has(position);
+    const back = numbering.position(parting);
+    if (back < this.end) this.end = back;
     this.end = numbering.keptBefore(this.end);
     for (const { commit, shown } of this.rows) if (!survives(commit.position)) shown.remove();
     this.rows = this.rows.filter(({ commit }) => survives(commit.position));
@@ -125,9 +144,12 @@ export class Timeline {
       this.rows.findLastIndex(({ purge }) => purge !== null && !survives(purge)) + 1,
     );
     for (const { shown } of outdated) shown.remove();
+    // A page that is on its way is from before the loss.
+    const isShort = outdated.length > 0 || this.rows.length === 0 || this.purgesWhileLoading !== null;
+    const oldest = this.rows[0]?.commit.position ?? this.end;
+    this.purgesWhileLoading = null;
     this.drawTop();
-    const last = outdated.at(-1);
-    if (last) void this.loadOlder(last.commit.position + 1n);
+    if (isShort && oldest > this.member.floor) void this.loadOlder(oldest);
   }
 
   scrollToEnd(): void {
@@ -157,6 +179,8 @@ export class Timeline {
   private withhold(purges: readonly Commit[]): void {
     if (purges.length === 0) return;
     for (const [at, row] of this.rows.entries()) {
+      const reaching = showsText(row.commit) && purges.find((it) => reaches(it, row.commit.position));
+      if (reaching) this.reread(row, reaching.position).catch(showProblem);
       const purge = row.shown.className === "message" && purges.find((candidate) => withholds(candidate, row.commit));
       if (!purge) continue;
       const shown = withheldRow(row.commit, purge.position);
@@ -164,6 +188,17 @@ export class Timeline {
       [row.shown, row.purge] = [shown, purge.position];
       this.divide(at, at + 2);
     }
+  }
+
+  /** Whether a purge takes a name or a topic depends on whether that was in use, which the rows may not show. */
+  private async reread(row: Row, purge: bigint): Promise<void> {
+    const commit = await outlast(() => this.readAt(row.commit.position));
+    const at = this.rows.indexOf(row);
+    if (at < 0 || commit?.id !== row.commit.id || showsText(commit)) return;
+    const shown = commitRow(commit, this.context);
+    row.shown.replaceWith(shown);
+    this.rows[at] = { commit, shown, purge: commit.purge ?? purge };
+    this.divide(at, at + 2);
   }
 
   private async loadOlder(end: bigint): Promise<void> {

@@ -3,9 +3,9 @@
 
 import type { Client, Commit, Group, Hash, Inbox } from "guildhall";
 import { badge, element, quoted } from "./dom.js";
-import { KeptGroup, loadGroups } from "./storage.js";
+import { KeptGroup, loadGroups, type StoredGroup } from "./storage.js";
 
-/** Other groups that are counted, the last visited first. A connection carries only so many calls. */
+/** Other groups that are counted, and left ones that are asked, the last visited first. A connection carries only so many calls. */
 const COUNTED_MAX = 20;
 
 /** The group on screen, whose streams are counted one by one. */
@@ -25,23 +25,40 @@ export class Unread {
   constructor(
     private readonly client: Client,
     private readonly homeUrl: string,
-    list: HTMLElement,
+    private readonly list: HTMLElement,
     private readonly shown?: Shown,
   ) {
     Unread.current?.closed.abort();
     Unread.current?.inbox?.close();
     Unread.current = this;
-    for (const { id, name } of loadGroups().filter(({ id, end }) => !end && id !== shown?.group.id)) {
-      const link = element("a", "", element("span", "unseen", "Return to "), quoted(name));
-      this.links.set(id, Object.assign(link, { href: `#${id}` }));
-    }
-    list.replaceChildren(...[...this.links.values()].map((link) => element("li", "", link)));
+    list.replaceChildren();
+    for (const group of loadGroups()) if (!group.end && group.id !== shown?.group.id) this.addLink(group);
+  }
+
+  private addLink({ id, name }: StoredGroup, ...more: string[]): void {
+    const link = element("a", "", element("span", "unseen", "Return to "), quoted(name));
+    this.links.set(id, Object.assign(link, { href: `#${id}` }));
+    this.list.append(element("li", "", link, ...more));
+  }
+
+  /** A loss may have taken the user's leave, and what they retracted before it. The outbox repeats the latter. */
+  private async lookBack(left: StoredGroup): Promise<void> {
+    const kept = await KeptGroup.open(this.client, left.id);
+    if ((await kept.group.snapshot()).streams.length === 0) return;
+    await kept.setEnd(null);
+    const hasLoss = kept.group.lost().length > 0;
+    this.addLink(left, ` You are a member again.${hasLoss ? " The server has lost commits of yours." : ""}`);
   }
 
   /** Opening the other groups also sends what waits in their outboxes. */
   async start(): Promise<void> {
-    const listed = loadGroups().filter(({ id }) => this.links.has(id));
-    listed.sort((one, other) => (other.visitedMs ?? 0) - (one.visitedMs ?? 0));
+    const all = loadGroups().sort((one, other) => (other.visitedMs ?? 0) - (one.visitedMs ?? 0));
+    const listed = all.filter(({ id }) => this.links.has(id));
+    // One at a time, since over HTTP/1.1 each takes a connection. The next visit asks again.
+    void (async () => {
+      for (const left of all.filter(({ end }) => end).slice(0, COUNTED_MAX))
+        if (!this.closed.signal.aborted) await this.lookBack(left).catch(() => {});
+    })();
     const opened = await Promise.allSettled(listed.map(({ id }) => KeptGroup.open(this.client, id)));
     const others = opened.flatMap((it) => (it.status === "fulfilled" ? [it.value.keep()] : []));
     this.groups = [...(this.shown ? [this.shown.group] : []), ...others.slice(0, this.isMultiplexed ? COUNTED_MAX : 0)];
