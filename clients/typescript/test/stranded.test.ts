@@ -110,6 +110,27 @@ describe("each on servers of its own", { concurrency: 3 }, () => {
     await assertWhole();
   });
 
+  test("a member carries the end of a handoff whose owner has given up", LIMIT, async (context) => {
+    const { group, source, to, released, assertWhole } = await scene(context);
+    await Promise.all([assert.rejects(group.moveTo(to), /HandoffUnknown|PartlyDone/), released().then(source.kill)]);
+    await source.start();
+    // The source first calls the target in vain.
+    await sleep(8000);
+    await assertWhole();
+  });
+
+  test("a member follows one backup through reopenings that draw lower numbers", LIMIT, async (context) => {
+    const { transport, source, from } = await scene(context);
+    const group = await new Client({ key: new SecretKey(), transport }).found(from, "Unwitnessed");
+    const restore = await source.backUp();
+    // Without the member's word, five draws in a row rise once in 120.
+    for (let round = 0; round < 5; round++) {
+      await restore();
+      await source.reopenAnyway();
+      await group.sendText(group.id, "after");
+    }
+  });
+
   test("a target's copy is reopened once its source is lost for good", LIMIT, async (context) => {
     const { servers, group, member, hidden, source, to, released } = await scene(context);
     await Promise.all([

@@ -36,6 +36,8 @@ pub struct Authority {
     /// Each witness's first answer since the start, until every inquiry has ended.
     pub(crate) first_vouches: Mutex<BTreeMap<Hint, Arc<FirstVouch>>>,
     pub(crate) promises: Promises,
+    /// Released tenures. See [`Self::is_target_silent`].
+    pub(crate) silent_targets: Mutex<std::collections::BTreeSet<TenureId>>,
     /// One for each log.
     pub(crate) inquiries: Vec<Inquiry>,
     /// The same.
@@ -62,6 +64,7 @@ impl Authority {
             vouches: Vouches::default(),
             first_vouches: Mutex::default(),
             promises: Promises::default(),
+            silent_targets: Mutex::default(),
         })
     }
 }

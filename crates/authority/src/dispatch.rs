@@ -202,6 +202,9 @@ impl Authority {
             PeerRequest::PurgedIn { tenure, heads, period } => {
                 self.tenure(tenure).purged_in(caller, heads, period).await?
             }
+            PeerRequest::Carry { group, chain, parcel } => {
+                self.carry(caller, (group, chain), parcel).await?
+            }
             PeerRequest::News { tenure, chain } => self.take_news(caller, tenure, chain).await?,
             PeerRequest::Dependents { tenure } => self.tenure(tenure).dependents(caller).await?,
             PeerRequest::Foretold { tenure, attempt, rows } => {

@@ -94,6 +94,7 @@ impl Authority {
                 return Err(problem.into());
             }
             self.replica.announce_chain(group);
+            Box::pin(self.outrank_earlier_reopening(group)).await;
         }
         // The word of a branch's own server moves it to a rival, and here that is this one.
         if ours.chain.current().server == own

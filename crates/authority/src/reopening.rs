@@ -33,6 +33,8 @@ use crate::witnesses::{possible_rivals, witnesses_of};
 
 /// Groups that are reopened at once.
 const GROUPS_AT_ONCE: usize = 128;
+/// A branch with more losses of its own waits for the operator, or two live copies would take turns for ever.
+const OUTRANKINGS_MAX: usize = 2;
 
 /// What became of a stopped group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -231,6 +233,20 @@ impl Authority {
         let is_ordered = self.replica.known(group).is_some_and(|it| it.order.is_some());
         let caller = if is_ordered { Caller::Owner } else { Caller::Operator };
         Run { authority: self, caller, witnesses: Mutex::default() }.reopen(group).await;
+    }
+
+    /// Reopens `group` above an earlier reopening of this server's that has just stopped it. With no
+    /// witness nothing could have shown that one sooner, and the operator has given it up already.
+    pub(crate) async fn outrank_earlier_reopening(self: &Arc<Self>, group: GroupId) -> Option<()> {
+        let (shard, own) = (self.replica.shard(group), self.replica.config.key.public());
+        let (copy, known) = (shard.view().stopped(group).cloned()?, self.replica.known(group)?);
+        let chain = &copy.tenure.chain;
+        let is_due = matches!(copy.tenure.phase, Phase::Halted(Halt::LongerChain))
+            && known.chain.only_outranks(chain)
+            && chain.records().len() - chain.fork(&known.chain)? <= OUTRANKINGS_MAX
+            && witnesses_of(&copy, shard.log.now()).all(|it| it.server == own);
+        let caller = is_due.then_some(Caller::OperatorAnyway { is_named: false })?;
+        Run { authority: self, caller, witnesses: Mutex::default() }.reopen(group).await.map(drop)
     }
 
     /// Takes an amendment that names no standby, and answers with the chain.

@@ -8,7 +8,7 @@ use futures::{FutureExt, StreamExt};
 use guildhall_host::{Lane, Route};
 use guildhall_link::{Hedge, Link};
 use guildhall_protocol::verify::Lie;
-use guildhall_protocol::{ChainPart, Frame, Request};
+use guildhall_protocol::{ChainPart, Contest, Frame, Request};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::ask::TimeProbe;
@@ -157,6 +157,14 @@ impl Group {
         let signs = source.signs();
         let part = timeout_at(deadline, self.ask_chain(source, hedge)).await;
         let part = part.unwrap_or(Err(Fault::Silent));
+        // It may never have heard of this client's branch, which its owner could then not settle.
+        let is_rival = |part| {
+            let ours = self.chain()?;
+            Some(ours.contest(&ours.rival(part)?) == Contest::Undecided)
+        };
+        if part.as_ref().ok().and_then(is_rival) == Some(true) {
+            self.clone().witness(source.clone(), None).await;
+        }
         let learned = part.and_then(|part| self.learn(&part, source).map(|()| part));
         let is_silent = matches!(learned, Err(Fault::Silent));
         self.finder().sources.note(source, began, learned.as_ref().map(drop));

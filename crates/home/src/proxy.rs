@@ -219,7 +219,34 @@ impl Home {
         self.check_signature(group, &ask).await?;
         let upstream = self.upstreams.for_group(group, &self.base.directory.card());
         let passed = Arc::new(Passed { request: Request::Ask(ask), wanted });
-        self.forward((TenureId { group, number }, record), &upstream, (user, None), passed).await
+        let id = TenureId { group, number };
+        let mut frames = self.forward((id, record), &upstream, (user, None), passed).await?;
+        Ok(stream::iter(frames.next().await).chain(self.clone().until_gone(id, frames)).boxed())
+    }
+
+    /// Ends a direct `tail` with the chain once the group has left this server, which is not its reader's
+    /// home, and may not reach the next.
+    fn until_gone(self: Arc<Self>, id: TenureId, tail: Response) -> impl Stream<Item = Bytes> {
+        let gone = async move {
+            let mut notices = self.base.directory.notices();
+            loop {
+                if let Some(known) = self.base.directory.known(id.group)
+                    && let Some(had) = known.records_of_past(id)
+                    && known.chain.current().server != self.base.server()
+                {
+                    return Frame::Chain(self.base.chain_part(&known, had)).to_bytes();
+                }
+                let _ = notices.recv().await;
+            }
+        };
+        stream::unfold(Some((tail, gone.boxed())), async |open| {
+            let (mut tail, mut gone) = open?;
+            tokio::select! {
+                biased;
+                frame = tail.next() => Some((frame?, Some((tail, gone)))),
+                chain = &mut gone => Some((chain, None)),
+            }
+        })
     }
 
     /// Has the tenure `id`, which `record` began, answer a request.

@@ -41,7 +41,7 @@ impl Group {
     fn check_copy(&self, chain: &Chain) -> Result<(), NoCopy> {
         let tenure = &self.tenure;
         // A copy that never began has signed nothing, so a loss may have taken its tenure's number.
-        let is_own = match chain.tenure(tenure.id.number) {
+        let is_own = match chain.tenure(self.number_in_chain()) {
             Some(it) if it.key == tenure.key.public() => true,
             _ if tenure.is_former_standbys() => true,
             other => {
@@ -54,6 +54,13 @@ impl Group {
             return Err(NoCopy::OtherBranch);
         }
         if self.is_torn() { Err(NoCopy::Torn) } else { Ok(()) }
+    }
+
+    /// That of its id, unless it has made way for another branch.
+    fn number_in_chain(&self) -> u32 {
+        let (tenure, key) = (&self.tenure, self.tenure.key.public());
+        let own = tenure.chain.tenures().iter().rfind(|it| it.key == key && !tenure.is_copy());
+        own.map_or(tenure.id.number, |it| it.number)
     }
 
     fn is_torn(&self) -> bool {
@@ -168,12 +175,11 @@ impl View {
             self.held(id.group).find(|it| it.tenure.governs() && chain.has(it.tenure.chain.last()));
         let served = chain.records().last()?.settlement().and(served);
         let mut group = Group::clone(served.or(self.copy_for(&chain).ok())?);
-        let from = group.id();
         let may_go_on = match has_disputes {
             true => known.chain.last() == chain.last() && !known.is_disputed(),
             false => known.is_unrivalled(&chain),
         };
-        if !may_go_on || from >= id && !group.tenure.is_copy() {
+        if !may_go_on || group.number_in_chain() >= id.number && !group.tenure.is_copy() {
             return None;
         }
         let given_up =

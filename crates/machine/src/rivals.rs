@@ -1,6 +1,6 @@
 //! The rival branches that are filed with a chain, and the tenures that they stop.
 
-use guildhall_protocol::limits::RIVALS_MAX;
+use guildhall_protocol::limits::{CHAIN_RECORDS_MAX, RIVALS_MAX};
 use guildhall_protocol::{Chain, Contest, GroupId, Hash};
 
 use crate::format::Rule;
@@ -110,6 +110,26 @@ impl View {
             };
             tracing::error!(%group, "{why}");
             self.set_phase(id, Phase::Halted(halt), changes);
+        }
+        if self.rules().has(Rule::Disputes) {
+            self.make_way_for(known, changes);
+        }
+    }
+
+    /// Gives each stopped tenure of a beaten branch a number that `known` can never come to.
+    fn make_way_for(&mut self, known: &Known, changes: &mut Changes) {
+        let (last, group) = (known.tenure(), known.chain.group());
+        let is_in_the_way = |held: &TenureState| {
+            (last.number + 1..=CHAIN_RECORDS_MAX as u32).contains(&held.id.number)
+                && matches!(held.phase, Phase::Halted(_))
+                && !held.is_copy()
+                && held.chain.contest(&known.chain) == Contest::Wins
+        };
+        let tenures = self.held(group).map(|it| it.tenure.clone());
+        for tenure in Vec::from_iter(tenures.filter(|it| is_in_the_way(it))) {
+            let mut ids = (0..last.spare().number).rev().map(|number| TenureId { group, number });
+            let id = ids.find(|id| !self.groups.contains_key(id)).expect("few tenures are held");
+            self.rename(tenure.id, TenureState { id, ..TenureState::clone(&tenure) }, changes);
         }
     }
 }

@@ -125,3 +125,6 @@ pub const CIRCLE_OWNERS_MAX: usize = 32;
 pub const HEIR_PREDECESSORS_MAX: usize = 256;
 /// An operator's reason for a block.
 pub const REASON_BYTES_MAX: usize = 200;
+
+/// Each carries about a thousand seals. Two servers that lie cannot keep a carrier busy for ever.
+pub const PARCEL_ROUNDS_MAX: usize = 1024;

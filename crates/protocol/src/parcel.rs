@@ -1,4 +1,4 @@
-//! What an owner carries between the two servers of a handoff, when they cannot talk after the release.
+//! What is carried between the two servers of a handoff, when they cannot talk after the release.
 //!
 //! It names every circle, so it is encrypted from one tenure key to the other, and filled up to a
 //! fixed size.
@@ -12,7 +12,7 @@ use sha2::{Digest, Sha512};
 use crate::codec::tagged;
 use crate::{GroupId, PublicKey, SecretKey, Tag, hash};
 
-/// The owner's call at one of the two servers.
+/// A carrier's call at one of the two servers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delivery {
     /// The server that is called.
@@ -21,8 +21,11 @@ pub struct Delivery {
     pub group: GroupId,
     /// That server's tenure: the one that has ended, or the one that is to begin.
     pub tenure: u32,
-    /// From the other server. The first call, which is at the target, brings none.
+    /// From the other server. The first call brings none.
     pub parcel: Option<Parcel>,
+    /// The member whose first key signs, and who begins at the source. Without one it is the owner key,
+    /// and she begins at the target.
+    pub member: Option<PublicKey>,
 }
 
 tagged!(Delivery => Delivery);

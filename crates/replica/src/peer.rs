@@ -88,6 +88,8 @@ pub enum PeerRequest {
     HasMore { group: GroupId, size: u64 },
     /// By a server with a stopped copy: what up to these heads has been purged in this time?
     PurgedIn { tenure: TenureId, heads: Vec<Head>, period: RangeInclusive<Time> },
+    /// By a handoff's source, to a home: bring this to the server that `chain` ends with.
+    Carry { group: GroupId, chain: ChainPart, parcel: guildhall_protocol::Parcel },
 }
 
 #[doc(hidden)]
@@ -212,6 +214,7 @@ pub enum PeerFrame {
         time: Time,
         ranges: Vec<Option<Vec<guildhall_protocol::Positions>>>,
     },
+    Parcel(guildhall_protocol::Parcel),
 }
 
 /// Where an import goes in a copy, and the room that it needs.

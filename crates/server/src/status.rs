@@ -50,7 +50,7 @@ pub struct Status {
     /// Groups of which it has one branch, and knows of a rival that their owner has not settled.
     #[serde(default)]
     pub disputed_groups: Vec<GroupId>,
-    /// Groups that it released over a minute ago, to a target that has not said that it serves them.
+    /// Groups that it released over a minute ago, to a target that has not begun, or no longer answers.
     #[serde(default)]
     pub stranded_groups: Vec<GroupId>,
     /// Groups whose owner has ordered a rescue or a reopening here that has not been carried out.
@@ -230,7 +230,10 @@ impl Server {
         let (own, now) = (self.replica.config.key.public(), self.replica.shards[0].log.now());
         let stops = Vec::from_iter(views.iter().flat_map(|view| {
             let groups = view.groups.values();
-            groups.filter_map(move |it| Some((Stop::of(it, view, own, now)?, it.id().group)))
+            groups.filter_map(move |it| {
+                let is_target_silent = self.authority.is_target_silent(it.id());
+                Some((Stop::of(it, view, (own, now), is_target_silent)?, it.id().group))
+            })
         }));
         let with = |stop| Vec::from_iter(stops.iter().filter(|it| it.0 == stop).map(|it| it.1));
         let uncopied =

@@ -39,6 +39,8 @@ export interface User {
 }
 
 export const SOURCE_LIMIT_MS = 5000;
+/** How long a server that is shown the chain is waited for. */
+const SHOWING_MS = 2000;
 
 export class Directory {
   /** The hints that answers have waited for in vain. */
@@ -70,7 +72,7 @@ export class Directory {
     private readonly user: User,
     readonly group: Hash,
     /** Whether the user holds a head that a later tenure than this one signed. */
-    private readonly isServedAfter: (tenure: number) => boolean = () => false,
+    readonly isServedAfter: (tenure: number) => boolean = () => false,
   ) {}
 
   /** Takes no chain that is older than `link`, or on another branch. */
@@ -236,8 +238,17 @@ export class Directory {
         : { kind: "Chain", group: this.group, ...this.held };
     const frame = unlessProblem((await link.call(request, options)).first);
     check(frame.kind === "Chain", "Shape");
+    // It may never have heard of this client's branch, which its owner could then not settle.
+    const rival = this.chain?.rival(frame.value);
+    if (rival && this.chain?.contest(rival.chain) === "Undecided") await this.show(link);
     this.learn(frame.value, link.server);
     if (!this.usable) throw new Behind();
+  }
+
+  /** Shows a server the whole chain. Nothing depends on its answer. */
+  async show(link: Link): Promise<void> {
+    const request = { kind: "Witness", group: this.group, chain: this.known, statement: null } as const;
+    await runErrand(({ signal }) => link.call(request, { signal }), SHOWING_MS, never());
   }
 
   /** Gives why the source failed, if it did. */

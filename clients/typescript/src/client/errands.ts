@@ -1,10 +1,11 @@
 // The calls that the router makes for itself: probes, searches, checks of the home, and signatures fetched for it.
 
-import { type Decision, errandLimit } from "../routing/step.js";
+import { type Decision, errandLimit, type Failure, type Way } from "../routing/step.js";
 import { LIMITS } from "../rules/limits.js";
 import type { Attestation, Frame } from "../wire/frames.js";
 import { CallFailed, failureOf, incompatibility } from "./errors.js";
 import { type CallOptions, type Errand, type Link, runErrand } from "./link.js";
+import { carryIfUnserved } from "./parcels.js";
 import type { GroupRouter } from "./router.js";
 import { never, sleep } from "./timing.js";
 
@@ -21,6 +22,7 @@ export class Errands {
    * first frame, which is the chain if the home knows better, or the home is late with it.
    */
   homeHasSpoken: Promise<unknown> | null = null;
+  private isHelping = false;
   private errand = new AbortController();
   private challenge: { readonly asked: Attestation; readonly address: string } | null = null;
 
@@ -46,6 +48,18 @@ export class Errands {
       this.router.tell({ type: "Challenged" });
     }
     return frame.kind === "Chain";
+  }
+
+  /** Brings the authority what it may lack, after a call has met `failure`: the chain, or the end of a handoff. */
+  help(way: Way, failure: Failure): void {
+    const { directory, authority } = this.router;
+    const isBehind = failure === "Behind" && way === "Direct" && authority;
+    if (this.isHelping || !(isBehind || failure === "Unavailable")) return;
+    this.isHelping = true;
+    const done = () => {
+      this.isHelping = false;
+    };
+    (isBehind ? directory.show(authority) : carryIfUnserved(this.router)).then(done, done);
   }
 
   /** A server may leave an idle tail without a frame for long, so `replica` is asked once it has. */

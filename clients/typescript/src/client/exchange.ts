@@ -206,6 +206,7 @@ export class Exchange<T> {
   private fail(way: Way, errors: readonly Error[], failure: Failure = failureOf(errors)): void {
     this.calls[way]?.abort(errors[0]);
     this.errors[way] = errors;
+    this.router.errands.help(way, failure);
     // A busy authority can make a home say so too.
     this.tell(way, { Failed: failure === "Unavailable" && this.terms.isGap ? { Busy: 0 } : failure });
     if (!this.isAnswered && Object.values(this.calls).every((call) => call.signal.aborted)) this.terms.troubled?.();

@@ -12,13 +12,10 @@ import type { Request } from "../wire/requests.js";
 import { type Hash, RECORD_VERSION } from "../wire/state.js";
 import type { User } from "./directory.js";
 import { Refused, Unreachable } from "./errors.js";
-import { type Link, runErrand } from "./link.js";
+import type { Link } from "./link.js";
 import type { GroupParts } from "./session.js";
 import { soleCall } from "./sole-call.js";
 import { never } from "./timing.js";
-
-/** How long a server that is shown a new record is waited for. */
-const SHOWING_MS = 2000;
 
 /** A server that an order names. Other servers call its `addresses`, and a browser its `web` address. */
 export type Named = Hint & { readonly web?: string | null };
@@ -32,7 +29,10 @@ export class ChainFull extends Error {
   }
 }
 
-export function linkTo({ user }: GroupParts, server: Named): Link {
+/** Enough to call a group's servers one by one. */
+export type Sides = Pick<GroupParts, "user" | "directory">;
+
+export function linkTo({ user }: Sides, server: Named): Link {
   return user.links.to(server.server, [server]);
 }
 
@@ -41,7 +41,7 @@ export function authorityOf({ directory }: GroupParts): Link {
   return directory.authority;
 }
 
-export async function knownChain({ directory }: GroupParts): Promise<Chain> {
+export async function knownChain({ directory }: Sides): Promise<Chain> {
   return directory.chain ?? directory.locate();
 }
 
@@ -122,7 +122,6 @@ export async function amend(parts: GroupParts, chain: Chain, change: Provision, 
  * them, and a rescue that lacked the record would begin a rival branch.
  */
 export async function spreadChain({ directory }: GroupParts, links = directory.sourceLinks()): Promise<void> {
-  const request = { kind: "Witness", group: directory.group, chain: directory.known, statement: null } as const;
-  const show = (link: Link) => runErrand(({ signal }) => link.call(request, { signal }), SHOWING_MS, never());
+  const show = (link: Link) => directory.show(link);
   await Promise.all(links.filter(({ server }) => server !== directory.chain?.current.server).map(show));
 }

@@ -1,16 +1,17 @@
-// The owner carries the end of a handoff between two servers that have lost contact.
+// The owner, or any member, carries the end of a handoff between two servers that have lost contact.
 
 import { hash } from "../rules/hashes.js";
 import type { Frame, Parcel } from "../wire/frames.js";
+import type { Key } from "../wire/state.js";
 import { Unreachable } from "./errors.js";
 import type { Link } from "./link.js";
-import { knownChain, linkTo, type Named, ownerKey } from "./orders.js";
+import { knownChain, linkTo, type Named, ownerKey, type Sides } from "./orders.js";
 import type { GroupParts } from "./session.js";
 import { never, race, sleep } from "./timing.js";
 
 /** How long one server waits for another. */
 export const SERVERS_WAIT_MS = 5000;
-/** Each carries about a thousand seals. Two servers that lie cannot keep the owner busy for ever. */
+/** Each carries about a thousand seals. Two servers that lie cannot keep a carrier busy for ever. */
 const ROUNDS_MAX = 1024;
 
 /** The answer to `ask`, which is repeated if nobody served because a handoff had to be finished. */
@@ -47,36 +48,56 @@ export async function seeThrough(parts: GroupParts, tenure: number, target: Name
   while (!(await carry(parts, tenure, target, signal)));
 }
 
-async function carry(parts: GroupParts, tenure: number, target: Named, signal: AbortSignal): Promise<boolean> {
+/** The target of a handoff that has never answered the user may be waiting for its seals. */
+export async function carryIfUnserved(parts: Sides): Promise<void> {
+  const { chain, card } = parts.directory;
+  const [source, last] = chain?.tenures.slice(-2) ?? [];
+  if (!source || !last || !card || last.copied !== null || source.server === last.server) return;
+  if (parts.directory.isServedAfter(source.number)) return;
+  await carry(parts, last.number, { ...card.value.hint, web: card.value.web }, never(), parts.user.key.public);
+}
+
+/** A `member` begins at the source, which gives nothing unless it is parted from the target. Without one, the owner carries. */
+async function carry(
+  parts: Sides,
+  tenure: number,
+  target: Named,
+  signal: AbortSignal,
+  member: Key | null = null,
+): Promise<boolean> {
   const { user, directory } = parts;
   const source = directory.chain?.tenures[tenure - 1]?.server;
   if (!source) return false;
   const card = user.cards.get(source)?.value;
   const hints = [...(card ? [{ ...card.hint, web: card.web }] : []), ...directory.savedHints];
-  let brought: Parcel | null = null;
+  const fetch = async (parcel: Parcel | null) => {
+    const answer = await deliver(parts, user.links.to(source, hints), { tenure: tenure - 1, parcel, member }, signal);
+    return answer?.kind === "Parcel" ? answer.value : null;
+  };
+  let parcel = member ? await fetch(null) : null;
+  if (member && !parcel) return false;
   for (let round = 0; round < ROUNDS_MAX; round++) {
-    const holdings = await deliver(parts, linkTo(parts, target), tenure, brought, signal);
+    const holdings = await deliver(parts, linkTo(parts, target), { tenure, parcel, member }, signal);
     if (holdings?.kind === "Chain")
       return directory.learn(holdings.value, target.server).tenures[tenure]?.server === target.server;
     if (holdings?.kind !== "Parcel") break;
-    const fetched = await deliver(parts, user.links.to(source, hints), tenure - 1, holdings.value, signal);
-    if (fetched?.kind !== "Parcel") break;
-    brought = fetched.value;
+    parcel = await fetch(holdings.value);
+    if (!parcel) break;
   }
   return false;
 }
 
 /** Null if there is no answer. */
 async function deliver(
-  parts: GroupParts,
+  parts: Sides,
   link: Link,
-  tenure: number,
-  parcel: Parcel | null,
+  errand: { tenure: number; parcel: Parcel | null; member: Key | null },
   signal: AbortSignal,
 ): Promise<Frame | null> {
   const chain = await knownChain(parts);
-  const delivery = { server: link.server, group: chain.group, tenure, parcel };
-  const request = { kind: "Deliver", value: ownerKey(parts.user, chain).signed(hash.delivery, delivery) } as const;
+  const delivery = { server: link.server, group: chain.group, ...errand };
+  const key = errand.member ? parts.user.key.first : ownerKey(parts.user, chain);
+  const request = { kind: "Deliver", value: key.signed(hash.delivery, delivery) } as const;
   const call = (signal: AbortSignal) => [link.call(request, { signal }).catch(() => null)];
   // The source first waits for the target.
   return (await race(call, parts.user.timeLimitMs + SERVERS_WAIT_MS, signal))?.first ?? null;

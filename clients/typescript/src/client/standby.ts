@@ -4,12 +4,17 @@ import { hash } from "../rules/hashes.js";
 import type { Chain, Tenure } from "../verify/chain.js";
 import type { Hint } from "../wire/records.js";
 import type { Key } from "../wire/state.js";
+import { SOURCE_LIMIT_MS } from "./directory.js";
 import { Declined, Refused } from "./errors.js";
 import { confirmStay } from "./handoff.js";
 import { amend, chainAt, chainToExtend, cosign, knownChain, latest, linkTo, type Named, owned } from "./orders.js";
 import { orderLoss, reopen } from "./reopen.js";
 import type { GroupParts } from "./session.js";
 import { soleCall } from "./sole-call.js";
+import { never, race, sleep } from "./timing.js";
+
+/** How long a standby's first addresses are tried alone. */
+const FIRST_HINT_MS = 1000;
 
 /** A standby's own word on its copy. */
 export interface Standby {
@@ -67,11 +72,22 @@ function rescuer({ provisions, current, records }: Chain): Key | null {
   return provisions.standby ?? (current.copied !== null && wasStandby ? current.server : null);
 }
 
-/** From this client's hints, or else from the authority. */
+/** From this client's hints, or else from the authority. Another device may have given it new addresses. */
 async function hintOf(parts: GroupParts, server: Key | null): Promise<Hint> {
   if (!server) throw new Refused("NoSuchTarget");
   const isOwn = (hint: Hint) => hint.server === server;
-  const hint = parts.directory.hints.find(isOwn) ?? (await latest(parts)).homes.find(isOwn);
-  if (!hint) throw new Refused("StaleChain");
+  const named = async () => (await latest(parts)).homes.find(isOwn) ?? Promise.reject(new Refused("StaleChain"));
+  const { directory } = parts;
+  const [first, ...others] = directory.savedHints.filter(isOwn);
+  if (!first) return named();
+  const ping = { kind: "Chain", group: directory.group, ...directory.held } as const;
+  const search = (signal: AbortSignal) => {
+    const answering = async (hint: Hint) => (await linkTo(parts, hint).call(ping, { signal })) && hint;
+    const later = (hint: Hint | null) =>
+      sleep(FIRST_HINT_MS, signal).then(async () => answering(hint ?? (await named())));
+    return [Promise.any([answering(first), ...[...others, null].map(later)]).catch(() => null)];
+  };
+  const hint = (await race(search, SOURCE_LIMIT_MS, never())) ?? first;
+  directory.expect(0, [hint]);
   return hint;
 }

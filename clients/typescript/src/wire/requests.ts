@@ -107,7 +107,7 @@ export const Mandate = struct({
   terms: option(MandateTerms),
 });
 
-export const Delivery = struct({ server: Key, group: Hash, tenure: u32, parcel: option(Parcel) });
+export const Delivery = struct({ server: Key, group: Hash, tenure: u32, parcel: option(Parcel), member: option(Key) });
 
 const Cosignature = struct({ certificate: Certificate, signature: Signature });
 

@@ -6,8 +6,8 @@ use guildhall_flow::WAIT_LIMIT;
 use guildhall_host::{Lane, Route};
 use guildhall_machine::{Command, Known, Phase, TargetStep, TenureId, footprint};
 use guildhall_protocol::{
-    Amendment, Card, Chain, Cosignature, Endorsement, Frame, GroupId, Hint, Problem, Provision,
-    PublicKey, Record, Signature, Signed,
+    Amendment, Card, Chain, Contest, Cosignature, Endorsement, Frame, GroupId, Hint, Problem,
+    Provision, PublicKey, Record, Signature, Signed,
 };
 use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
 use guildhall_replica::{Answer, COMMAND_BYTES, Floor, Load, bad_request};
@@ -88,7 +88,14 @@ impl Authority {
             return Err(bad_request("the amendment is not the owner's, or names another server"));
         }
         check_admission(&self.replica, &claimed)?;
+        // It could never follow that branch.
+        let is_on_rival = self.replica.shard(group).view().held(group).any(|held| {
+            !held.tenure.is_copy() && held.tenure.chain.contest(&claimed) == Contest::Undecided
+        });
         self.verified(group, records).await?;
+        if is_on_rival {
+            return Ok(PeerFrame::No);
+        }
         Ok(PeerFrame::Consent(amendment.consent(&config.key)))
     }
 

@@ -17,6 +17,8 @@ use crate::{Authority, LocalTenure};
 
 /// A copy that is not ready is dropped when its source has neither answered nor added to it for this long.
 const ABANDONED: Duration = Duration::from_secs(600);
+/// One that is promised is reported after this long.
+const STALLED: Duration = Duration::from_secs(50);
 /// The longest wait between two questions to the owner's homes.
 const HOMES_PAUSE_MAX: Duration = Duration::from_secs(10);
 
@@ -33,6 +35,7 @@ async fn ask_source(local: &LocalTenure, attempt: u64, source: &Hint) {
     let (replica, id) = (local.replica(), local.id);
     let source = Peer::new(replica, source);
     let (mut heard, mut slots) = (Instant::now(), 0);
+    let duty = local.shard().state.duties.take_on(format!("take over group {}", id.group));
     loop {
         sleep(UPKEEP_PERIOD).await;
         let request = PeerRequest::Fate { tenure: id, attempt }.to_bytes();
@@ -63,7 +66,15 @@ async fn ask_source(local: &LocalTenure, attempt: u64, source: &Hint) {
         let is_in_the_way = !(replica.space.has_room(Floor::Additions)
             && replica.memory.has_room())
             && tenure.incoming().is_some_and(|copy| copy.ready.is_none());
-        if even_ready || is_in_the_way || heard.elapsed() > ABANDONED {
+        let is_promised = tenure.incoming().is_some_and(|copy| copy.ready.is_some());
+        match is_promised && heard.elapsed() > STALLED {
+            true => duty.failed(
+                "nothing comes from its old server; the group's owner can repeat `guildhall handoff`, or, if that \
+                 server is lost, run `guildhall group reopen GROUP --server` with this one",
+            ),
+            false => duty.worked(),
+        }
+        if even_ready || is_in_the_way || !is_promised && heard.elapsed() > ABANDONED {
             let _ = discard(local, attempt, even_ready).await;
             heard = Instant::now();
         }

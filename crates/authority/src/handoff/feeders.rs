@@ -32,7 +32,7 @@ pub async fn lead(local: LocalTenure, chain: Arc<Chain>, standby: Hint) {
             }
             None => {
                 fellows.get_or_insert_with(|| Fellows::ask(local.clone(), standby.clone()));
-                "it does not answer, or takes no copy now".into()
+                "it does not answer, or takes no copy now; if that lasts, the group's owner can run `guildhall standby dismiss`".into()
             }
         };
         failures += 1;

@@ -16,6 +16,7 @@ mod model_tests;
 mod newer_copy;
 mod order;
 mod parcels;
+mod parted;
 mod patience;
 mod refetch;
 mod relief;
@@ -56,11 +57,11 @@ pub use waits::take_waits;
 pub use witnesses::inquire;
 
 /// On the leader, keeps one task running for each handoff that the log is part of, each stopped tenure,
-/// each standby, each standby's copy and each stored loss.
+/// each standby, each standby's copy and each stored loss. Every replica watches the targets of its releases.
 pub async fn supervise(authority: Arc<Authority>, shard: Shard) {
     let (mut leads, mut phases) = (shard.log.leads(), shard.state.phases.subscribe());
     let (mut tasks, mut feeds) = (BTreeMap::new(), BTreeMap::new());
-    let mut losses = BTreeMap::new();
+    let (mut losses, mut watches) = (BTreeMap::new(), BTreeMap::new());
     loop {
         let (mut running, mut feeding) = (std::mem::take(&mut tasks), std::mem::take(&mut feeds));
         let leading = *leads.borrow_and_update();
@@ -104,7 +105,14 @@ pub async fn supervise(authority: Arc<Authority>, shard: Shard) {
             let start = || Task::spawn(finish_loss(authority.clone(), group));
             losses.insert(key, finishing.remove(&key).unwrap_or_else(start));
         }
-        drop((running, feeding, finishing, view));
+        let mut watching = std::mem::take(&mut watches);
+        let tenures = view.groups.values().map(|group| &group.tenure);
+        for tenure in tenures.filter(|it| matches!(it.phase, Phase::Released { .. })) {
+            let start =
+                || Task::spawn(parted::watch_target(authority.tenure(tenure.id), tenure.attempt));
+            watches.insert(tenure.id, watching.remove(&tenure.id).unwrap_or_else(start));
+        }
+        drop((running, feeding, finishing, watching, view));
         tokio::select! {
             biased;
             Ok(()) = phases.changed() => {}

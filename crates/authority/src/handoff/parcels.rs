@@ -1,12 +1,14 @@
-//! Finishes a released handoff through its owner, when the two servers cannot talk. The target packs
-//! what it holds, and the source the request that it would have sent next. Neither keeps anything.
+//! Finishes a released handoff through whoever reaches both servers, when they cannot talk. The target
+//! packs what it holds, and the source the request that it would have sent next. Neither keeps anything.
+//!
+//! The owner may begin at the target. Anyone else needs the source's *summons*, an empty parcel.
 
 use std::sync::Arc;
 
 use guildhall_copy::{CHUNK_BYTES, Part, Pass, Sizes};
 use guildhall_machine::{Group, NextStep, Phase, TenureId};
 use guildhall_protocol::{
-    Delivery, Frame, Parcel, Problem, PublicKey, Record, Signed, StreamId, decode_weighed,
+    Delivery, Frame, Handoff, Parcel, Problem, PublicKey, Record, Signed, StreamId, decode_weighed,
     encode_versioned,
 };
 use guildhall_replica::peer::PeerFrame;
@@ -26,26 +28,41 @@ type Holdings = (bool, Vec<(StreamId, u64)>);
 
 impl Authority {
     /// Answers with the next parcel, the chain once the tenure has begun here, or `Done` if there is
-    /// nothing to carry. Anyone but the owner gets no parcel, and so cannot watch for a handoff.
+    /// nothing to carry. Before the release only the owner gets a parcel, so nobody can watch for a handoff.
     pub async fn deliver(self: &Arc<Self>, signed: Signed<Delivery>) -> Answer<Frame> {
         let _ticket = self.replica.admission.admit(vec![Load::Errands])?;
-        let Delivery { server, group, tenure: number, ref parcel } = signed.value;
+        let Delivery { server, group, tenure: number, ref parcel, member } = signed.value;
         if server != self.replica.config.key.public() {
             return Err(bad_request("the delivery names another server"));
         }
         let local = self.tenure(TenureId { group, number });
         let held = local.shard().confirmed_view().await?.groups.get(&local.id).cloned();
         // It is checked in any case, so that the time shows nothing either.
-        let is_owners = signed
-            .claim(held.as_ref().map_or(server, |it| it.tenure.chain.provisions().owner_key))
-            .holds();
-        let Some(held) = held.filter(|_| is_owners) else { return Ok(Frame::Done) };
+        let owner_key = held.as_ref().map_or(server, |it| it.tenure.chain.provisions().owner_key);
+        let is_signed = signed.claim(member.unwrap_or(owner_key)).holds();
+        let Some(held) = held else { return Ok(Frame::Done) };
+        let is_owners = is_signed && member.is_none();
+        let member = member.filter(|it| is_signed && held.member(it).is_some());
         match (&held.tenure.phase, parcel) {
-            (Phase::Released { .. }, Some(parcel)) => {
-                next_request(&local, held.clone(), parcel).await
+            (Phase::Released { .. }, Some(parcel)) if is_owners => {
+                let holdings = open_holdings(parcel, &held)?;
+                // The link may only be slow.
+                match reaches(local.clone(), held.tenure.attempt).await {
+                    PeerFrame::Yes => Ok(Frame::Done),
+                    _ => next_request(&local, held, holdings).await,
+                }
+            }
+            (Phase::Released { activated: false, .. }, _)
+                if member.is_some() && self.is_target_silent(local.id) =>
+            {
+                next_parcel(&local, held, parcel.as_ref()).await
             }
             (Phase::Incoming(incoming), Some(parcel)) => {
-                let content = open(parcel, held.tenure.chain.current().key, &held)?;
+                let content = match open(parcel, held.tenure.chain.current().key, &held) {
+                    Err(_) if !is_owners => return Ok(Frame::Done),
+                    Ok(summons) if summons.is_empty() => return Ok(holdings(&local)),
+                    content => content?,
+                };
                 let ((runs, then), _) = decode_weighed::<((Vec<Part>, _), NextStep)>(&content)?;
                 match copy(&local, incoming.source.server, held.tenure.arrival, runs, then).await {
                     Ok(PeerFrame::Yes | PeerFrame::Ready { .. }) => Ok(holdings(&local)),
@@ -53,8 +70,32 @@ impl Authority {
                     Err(_) => Err(Problem::Unavailable.into()),
                 }
             }
-            _ => Ok(holdings(&local)),
+            _ if is_owners => Ok(holdings(&local)),
+            _ => Ok(Frame::Done),
         }
+    }
+}
+
+fn release(held: &Group) -> Answer<&Handoff> {
+    match held.tenure.chain.records().last() {
+        Some(Record::Handoff(record)) => Ok(record),
+        _ => Err(Frame::Done.into()),
+    }
+}
+
+fn open_holdings(parcel: &Parcel, held: &Group) -> Answer<Holdings> {
+    Ok(decode_weighed(&open(parcel, release(held)?.succession.value.key, held)?)?.0)
+}
+
+/// The source's answer to the target's `parcel`, or else its summons.
+pub(super) async fn next_parcel(
+    local: &LocalTenure,
+    held: Arc<Group>,
+    parcel: Option<&Parcel>,
+) -> Answer<Frame> {
+    match parcel {
+        Some(parcel) => next_request(local, held.clone(), open_holdings(parcel, &held)?).await,
+        None => Ok(pack(local, &held, release(&held)?.succession.value.key, &[], 0)),
     }
 }
 
@@ -86,16 +127,13 @@ fn holdings(local: &LocalTenure) -> Frame {
     }
 }
 
-/// The source's answer. It gives nothing while it reaches the target, whose link may only be slow.
-async fn next_request(local: &LocalTenure, held: Arc<Group>, parcel: &Parcel) -> Answer<Frame> {
-    let Some(Record::Handoff(record)) = held.tenure.chain.records().last() else {
-        return Ok(Frame::Done);
-    };
+async fn next_request(
+    local: &LocalTenure,
+    held: Arc<Group>,
+    (lacks_only_seals, sizes): Holdings,
+) -> Answer<Frame> {
+    let record = release(&held)?;
     let target = record.succession.value.key;
-    let ((lacks_only_seals, sizes), _) = decode_weighed::<Holdings>(&open(parcel, target, &held)?)?;
-    if matches!(reaches(local.clone(), held.tenure.attempt).await, PeerFrame::Yes) {
-        return Ok(Frame::Done);
-    }
     let sizes = Sizes::from_iter(sizes);
     let pass = match lacks_only_seals {
         true => Pass::of_streams(held.clone(), &sizes),

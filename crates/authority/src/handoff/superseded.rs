@@ -28,6 +28,7 @@ const LOOK_PAUSE_MAX: Duration = Duration::from_secs(10);
 
 /// Runs on the leader, and erases a stopped tenure when it can.
 pub async fn await_successor(local: LocalTenure, attempt: u64) {
+    local.authority.outrank_earlier_reopening(local.id.group).await;
     let (mut common, mut is_kept) = (None::<Common>, false);
     for looks in 1.. {
         sleep(backoff(looks, LOOK_PAUSE_MAX, local.replica().host.random.below(u64::MAX))).await;

@@ -3,11 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::select_ok;
+use guildhall_flow::{UPKEEP_PERIOD, WAIT_LIMIT};
 use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{
     Chain, CopyChoice, Endorsement, Frame, Hint, Problem, Provision, PublicKey, Refusal, Request,
     Tenure,
 };
+use tokio::time::{sleep, timeout};
 
 use crate::govern::with_room;
 use crate::{Error, Group};
@@ -134,12 +138,30 @@ impl Group {
         self.finder().directory.sources().find(|it| it.server == server).cloned()
     }
 
-    /// From this client's hints, or else from the authority.
+    /// From this client's hints, or else from the authority. Another device may have given it new addresses.
     async fn standby_hint(&self, server: PublicKey) -> Result<Hint, Error> {
-        let hint = match self.known_hint(server) {
-            Some(hint) => Some(hint),
-            None => self.homes().await?.0.into_iter().find(|it| it.server == server),
+        let named = async || {
+            let hint = self.homes().await?.0.into_iter().find(|it| it.server == server);
+            hint.ok_or(Error::from(Refusal::StaleChain))
         };
-        Ok(hint.ok_or(Refusal::StaleChain)?)
+        let Some(first) = self.known_hint(server) else { return named().await };
+        let mut known = Vec::from_iter(self.finder().directory.sources().cloned());
+        known.extend(self.client().options().home.clone());
+        let answering = async |hint: Hint| {
+            let request = self.finder().directory.request(self.id());
+            self.chain_from(&self.client().link(&hint), &request).await.map(|_| hint)
+        };
+        let others = known.into_iter().filter(|it| it.server == server && *it != first);
+        let (named, answering) = (&named, &answering);
+        let later = |hint: Option<Hint>| async move {
+            sleep(UPKEEP_PERIOD).await;
+            answering(if let Some(hint) = hint { hint } else { named().await? }).await
+        };
+        let mut tries = Vec::from_iter(others.map(Some).chain([None]).map(|it| later(it).boxed()));
+        tries.push(answering(first.clone()).boxed());
+        let found = timeout(WAIT_LIMIT, select_ok(tries)).await.ok().and_then(Result::ok);
+        let hint = found.map_or(first, |(hint, _)| hint);
+        self.add_hint(hint.clone());
+        Ok(hint)
     }
 }

@@ -36,7 +36,7 @@ impl Knowledge {
     }
 
     /// Each stream with each tenure after `tenure` that has signed one of its heads.
-    fn served_after(&self, tenure: u32) -> BTreeSet<(StreamId, u32)> {
+    pub fn served_after(&self, tenure: u32) -> BTreeSet<(StreamId, u32)> {
         let signers = self.reader.heads.all().map(|kept| (kept.head.stream, kept.tenure()));
         signers.filter(|(_, signer)| *signer > tenure).collect()
     }

@@ -38,6 +38,8 @@ pub(crate) struct Finder {
     pub challenge: Option<(Attestation, usize)>,
     /// The record of the last tenure that the home has brought an answer of.
     pub known_to_home: Option<Hash>,
+    /// A task is bringing a handoff's target its seals.
+    pub is_carrying: bool,
     /// Where the router takes the authority to be.
     announced: Option<(Tenure, Arc<Link>)>,
     /// The last one signed, which most requests can use as it is.
@@ -87,6 +89,7 @@ impl Finder {
             shown: Vec::new(),
             challenge: None,
             known_to_home: None,
+            is_carrying: false,
             announced: None,
             lookup: None,
             incidents: VecDeque::new(),

@@ -49,7 +49,7 @@ impl StandbyCommand {
             Error::Declined { server, problem: Problem::NotAllowed } if Some(server) != authority => {
                 Failure::new(Kind::Refused, format!("server {server:.12} has not agreed to be the standby")).next(
                     "check that it is up and has three replicas, and ask its operator whether `handoffs` \
-                     under [allow] admits your key (`guildhall key show`)",
+                     under [allow] admits your key (`guildhall key show`); a disputed group must be settled first",
                 )
             }
             error => error.into(),

@@ -170,10 +170,10 @@ fn describe(status: &Status) -> Vec<String> {
             .map(|group| format!("  GROUP {group} IS DISPUTED: its chain has a rival branch")),
     );
     lines.extend(status.stranded_groups.iter().map(|group| {
-        format!("  GROUP {group} IS STRANDED: it was released to a server that has not begun")
+        format!("  GROUP {group} IS STRANDED: it was released to a server that has not begun, or no longer answers")
     }));
     lines.extend(status.kept_orders.iter().map(|group| {
-        format!("  group {group} has an order of its owner's to go on here, which `server reopen --anyway` uses if no other server answers")
+        format!("  group {group} has an order of its owner's to go on here, which `server reopen GROUP --anyway` uses")
     }));
     let disk_fault = status.unfit.filter(|unfit| *unfit != Unfit::Behind);
     lines.extend(disk_fault.map(|fault| format!("  UNFIT: {fault}")));

@@ -69,7 +69,7 @@ pub fn of_server<E>(answers: &[Result<Status, E>]) -> Outcome {
         ),
         (
             any(|it| !it.stranded_groups.is_empty()),
-            "groups were released over a minute ago to a server that has not said that it serves them",
+            "groups were released over a minute ago to a server that has not begun, or no longer answers",
             "ask each owner to repeat the handoff; if that server is lost, see \"A handoff that lost a server\" in the manual",
         ),
         (

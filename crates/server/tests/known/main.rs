@@ -19,5 +19,6 @@ mod silent_standbys;
 mod slow_phones;
 #[allow(dead_code)]
 mod stage;
+mod strays;
 mod two_histories;
 mod wrong_clocks;

@@ -1,8 +1,6 @@
 //! Servers that go back or are cut off, and serve what they should not, or nothing.
 
-use guildhall_client::View;
 use guildhall_protocol::Policy;
-use guildhall_testhost::Uplink;
 
 use crate::harness::*;
 use crate::stage::*;
@@ -108,44 +106,5 @@ fn a_server_that_is_cut_off_confirms_nothing_after_a_rescue() {
         let (neighbour, _sites) = rescued_from_a_cut_off_server(&scene).await;
         let sent = neighbour.group.send_text(scene.stream, "late").await;
         assert!(sent.is_err(), "K723: the old server gave a receipt after the rescue");
-    });
-}
-
-#[test]
-#[should_panic(expected = "K68: nobody serves the released group")]
-fn a_member_who_reaches_both_sides_of_a_parted_handoff_is_served() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        let member = scene.member().await;
-        let strike = |target: &Site| {
-            part(&scene, &scene.first, target);
-            target.each(|node| scene.world.cut("owner:0", node.address()));
-        };
-        let _target = release(&scene, Uplink::default(), strike).await;
-        sleep(seconds(60)).await;
-        let sent = member.group.send_text(scene.stream, "anyone there?").await;
-        assert!(sent.is_ok(), "K68: nobody serves the released group");
-    });
-}
-
-#[test]
-#[should_panic(expected = "K914: the tail at the front was mute")]
-fn a_direct_tail_at_a_front_follows_a_handoff_between_parted_servers() {
-    run(async {
-        let mut scene = Scene::new(Policy::Full).await;
-        let fronts = Fronts::new(&scene, &scene.first, 1).await;
-        scene.link.hints = vec![fronts.hint.clone()];
-        let reader = scene.user();
-        scene.first.each(|node| scene.world.cut(reader.node.address(), node.address()));
-        let mut session = reader.group.join(&scene.link, &View::default()).await.unwrap();
-        catch_up(&mut session).await;
-        let strike = |target: &Site| {
-            part(&scene, &scene.first, target);
-            target.each(|node| scene.world.cut(&fronts.hint.addresses[0], node.address()));
-        };
-        let _target = release(&scene, Uplink::default(), strike).await;
-        assert!(is_served_within(&scene, seconds(60)).await);
-        let shown = texts(&delivered(&read_for(&mut session, seconds(10)).await, scene.stream));
-        assert!(!shown.is_empty(), "K914: the tail at the front was mute");
     });
 }

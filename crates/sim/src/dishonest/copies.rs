@@ -68,6 +68,7 @@ pub fn group(request: &PeerRequest) -> Option<GroupId> {
         PeerRequest::Addresses { .. } => None,
         PeerRequest::Follow { group, .. }
         | PeerRequest::HasMore { group, .. }
+        | PeerRequest::Carry { group, .. }
         | PeerRequest::Block { group, .. } => Some(*group),
         PeerRequest::Copy { tenure, .. }
         | PeerRequest::Erased { tenure, .. }

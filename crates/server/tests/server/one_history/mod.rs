@@ -1,5 +1,6 @@
 //! One history: a position has one commit, during a handoff and after it.
 
+mod carriers;
 pub mod false_peers;
 pub mod false_sources;
 pub mod former_authority;
@@ -21,4 +22,5 @@ pub mod settlements;
 mod stranded;
 pub mod switch_faults;
 pub mod unheard;
+mod verdicts;
 pub mod vouches;

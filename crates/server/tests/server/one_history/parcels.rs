@@ -195,7 +195,13 @@ fn a_source_gives_no_parcel_while_the_link_passes_pings() {
         wait.abort();
         sleep(HOUR).await;
         let deliver = async |site: &Site, tenure, parcel| {
-            let word = Delivery { server: site.key(), group: scene.owner.id(), tenure, parcel };
+            let word = Delivery {
+                server: site.key(),
+                group: scene.owner.id(),
+                tenure,
+                parcel,
+                member: None,
+            };
             scene.wire(None).call((site, 0), &Request::Deliver(key_of("owner").sign(word))).await
         };
         let Frame::Parcel(holdings) = deliver(&target, 1, None).await else { panic!() };
@@ -222,7 +228,7 @@ fn with_its_owner_away_too_a_released_group_waits_until_its_servers_can_talk() {
 }
 
 #[test]
-fn only_the_owner_gets_parcels_and_they_show_nothing_of_hidden_circles() {
+fn no_stranger_gets_parcels_and_they_show_nothing_of_hidden_circles() {
     let lengths = parking_lot::Mutex::new(Vec::new());
     for circles in [0, 40] {
         run(async {
@@ -232,12 +238,20 @@ fn only_the_owner_gets_parcels_and_they_show_nothing_of_hidden_circles() {
             wait.abort();
             let deliver = async |signer, tenure: u32, parcel| {
                 let site = [&scene.first, &target][tenure as usize];
-                let word = Delivery { server: site.key(), group: scene.owner.id(), tenure, parcel };
+                let word = Delivery {
+                    server: site.key(),
+                    group: scene.owner.id(),
+                    tenure,
+                    parcel,
+                    member: None,
+                };
                 scene.wire(None).call((site, 0), &Request::Deliver(key_of(signer).sign(word))).await
             };
             let (mut parcel, mut seen) = (None, Vec::new());
             for tenure in [1, 0].into_iter().cycle() {
-                assert_eq!(deliver("stranger", tenure, parcel.clone()).await, Frame::Done);
+                // The target takes the source's parcel from anyone.
+                let brought = parcel.clone().filter(|_| tenure == 0);
+                assert_eq!(deliver("stranger", tenure, brought).await, Frame::Done);
                 let Frame::Parcel(next) = deliver("owner", tenure, parcel).await else { break };
                 assert!(!contains(&encode(&next), &scene.stream.0));
                 seen.push(encode(&next).len());

@@ -306,3 +306,52 @@ fn a_settlement_at_a_server_that_has_not_met_the_rival_sets_no_position_back() {
         assert!(owner.settle(&scene.first.hint()).await.unwrap().position(0) > rescued);
     });
 }
+
+#[test]
+fn a_beaten_copy_of_the_next_tenure_keeps_its_server_from_no_standby_and_no_handoff() {
+    run(async {
+        let it = Guarded::new().await;
+        let (scene, owner, beaten) = (&it.scene, &it.scene.owner, &it.standby);
+        it.split(&[&scene.first]).set_standby(None).await.unwrap();
+        owner.rescue(None).await.unwrap();
+        it.member.group.send_text(scene.stream, "ON THE LEFT BRANCH").await.unwrap();
+        owner.hand_off(&beaten.hint()).await.unwrap();
+        scene.world.heal();
+        sleep(MINUTE).await;
+        let named = owner.set_standby(Some(&scene.first.hint())).await;
+        assert!(matches!(named, Err(Error::Declined { .. })), "it could never follow");
+        owner.settle(&scene.first.hint()).await.unwrap();
+        owner.set_standby(Some(&beaten.hint())).await.unwrap();
+        within(MINUTE, "a whole copy", || beaten.is_in_phase("standby: following")).await;
+        owner.hand_off(&beaten.hint()).await.unwrap();
+        beaten.settle().await;
+        beaten.crash_all();
+        beaten.start_all().await;
+        assert_ne!(beaten.files_with(b"ON THE LEFT BRANCH"), []);
+        beaten.server(0).drop_stopped(owner.id()).await.unwrap();
+        within(MINUTE, "erasure", || beaten.files_with(b"ON THE LEFT BRANCH").is_empty()).await;
+        scene.audit().await;
+    });
+}
+
+#[test]
+fn a_member_who_alone_knows_a_record_of_the_lost_server_is_brought_over_by_a_settlement() {
+    run(async {
+        let it = Guarded::new().await;
+        let (scene, stray) = (&it.scene, it.scene.member().await);
+        sleep(seconds(1)).await;
+        for other in [&it.standby, &it.home] {
+            other.each(|node| scene.world.cut(stray.node.address(), node.address()));
+        }
+        it.split(&[&scene.first]).hand_off(&scene.first.hint()).await.unwrap();
+        stray.group.send_text(scene.stream, "renewed").await.unwrap();
+        it.rescue().await;
+        scene.world.heal();
+        stray.group.add_hint(it.standby.hint());
+        assert!(stray.group.snapshot().await.is_err());
+        assert!(is_disputed(&it.standby));
+        scene.owner.settle(&it.standby.hint()).await.unwrap();
+        sleep(seconds(25)).await;
+        stray.group.send_text(scene.stream, "rescued").await.unwrap();
+    });
+}

@@ -194,3 +194,18 @@ fn after_a_rescue_a_released_copy_stays_only_if_it_has_more() {
         });
     }
 }
+
+#[test]
+fn a_device_that_knows_only_a_standbys_old_addresses_finds_it() {
+    run(async {
+        let Guarded { scene, standby, .. } = &Guarded::new().await;
+        let device = scene.device(&key_of("owner"), <_>::default()).group;
+        device.add_hint(guildhall_protocol::Hint {
+            server: standby.key(),
+            addresses: vec!["gone:1".into()],
+        });
+        assert_eq!(device.standby().await.unwrap().unwrap().server, standby.hint());
+        scene.first.crash_all();
+        device.rescue(None).await.unwrap();
+    });
+}

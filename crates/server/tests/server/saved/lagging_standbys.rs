@@ -151,3 +151,31 @@ fn it_takes_a_purge_ahead_of_its_place_only_if_a_moderator_has_signed_that() {
         }
     });
 }
+
+#[test]
+fn a_rescue_takes_the_copy_that_was_promised_and_not_the_spare_beside_it() {
+    run(async {
+        let it = Guarded::new().await;
+        let (scene, owner) = (&it.scene, &it.scene.owner);
+        part(scene, &scene.first, &it.standby);
+        let mut topics = Vec::new();
+        for topic in ["rude", "better"] {
+            let set = Content::Set(Setting::Topic(topic.into()));
+            topics.push(owner.write(scene.stream, set).await.unwrap().position());
+        }
+        scene.repeat(scene.stream, &"x".repeat(50_000), 360).await;
+        scene.say("promised").await;
+        let ranges = vec![Positions { start: topics[0], end: topics[0] + 1 }];
+        owner.write(scene.stream, Content::Purge { ranges }).await.unwrap();
+        scene.world.heal();
+        let wait = order(scene, &it.standby);
+        while !it.standby.is_in_phase("promised") {
+            assert!(!wait.is_finished());
+            sleep(ms(1)).await;
+        }
+        wait.abort();
+        assert!(it.standby.is_in_phase("standby: kept"));
+        it.rescue().await;
+        assert!(texts(&history(owner, scene.stream).await).contains(&"promised".into()));
+    });
+}

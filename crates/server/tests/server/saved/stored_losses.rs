@@ -6,7 +6,6 @@ use guildhall_protocol::*;
 use guildhall_server::Reopening;
 
 use crate::harness::*;
-use crate::one_history::rival_branches::show;
 use crate::saved::standbys::Guarded;
 use crate::stage::*;
 
@@ -132,11 +131,6 @@ fn one_backup_that_is_restored_again_and_again_with_no_witness_shares_no_positio
             earlier.push((position, device));
         };
         let outranking: guildhall_client::Group = outranking;
-        show(&scene, &scene.first, outranking.chain().unwrap().part(0, None)).await;
-        assert_eq!(scene.first.status(0).held_groups, 1);
-        let outcomes = scene.first.server(0).reopen(false).await.unwrap();
-        assert_eq!(outcomes, [(scene.owner.id(), Reopening::Objections)]);
-        scene.first.server(0).reopen(true).await.unwrap();
         for (device, lost) in [(outranking, 1), (last, 0)] {
             device.snapshot().await.unwrap();
             assert_eq!(device.lost().len(), lost);

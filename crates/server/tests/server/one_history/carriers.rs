@@ -1,0 +1,86 @@
+//! With the owner away, a member or a home finishes a handoff whose servers are parted at the release.
+
+use guildhall_client::View;
+use guildhall_protocol::*;
+use guildhall_testhost::Uplink;
+
+use crate::harness::*;
+use crate::one_history::parcels::strand;
+use crate::stage::*;
+
+#[test]
+fn a_member_who_reaches_both_sides_of_a_parted_handoff_is_served() {
+    for makers in [0, 3] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            for _ in 0..makers {
+                assert!(make_circles(&scene, &scene.member().await, 700).await);
+            }
+            let member = scene.member().await;
+            let (_target, wait) = strand(&scene).await;
+            wait.abort();
+            sleep(seconds(10)).await;
+            member.group.send_text(scene.stream, "anyone there?").await.unwrap();
+            scene.audit().await;
+        });
+    }
+}
+
+#[test]
+fn a_home_that_reaches_both_sides_finishes_a_parted_handoff_with_nobody_online() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let homes = [scene.home("dead").await, scene.home("home").await];
+        for home in &homes {
+            scene.join(&scene.resident(home).await).await;
+        }
+        homes[0].crash_all();
+        let (target, wait) = strand(&scene).await;
+        wait.abort();
+        within(seconds(30), "the new tenure", || target.status(0).groups == 1).await;
+        scene.audit().await;
+    });
+}
+
+#[test]
+fn a_direct_tail_at_a_front_follows_a_handoff_between_parted_servers() {
+    run(async {
+        let mut scene = Scene::new(Policy::Full).await;
+        let fronts = Fronts::new(&scene, &scene.first, 1).await;
+        scene.link.hints = vec![fronts.hint.clone()];
+        let reader = scene.user();
+        scene.first.each(|node| scene.world.cut(reader.node.address(), node.address()));
+        let mut session = reader.group.join(&scene.link, &View::default()).await.unwrap();
+        catch_up(&mut session).await;
+        let strike = |target: &Site| {
+            part(&scene, &scene.first, target);
+            target.each(|node| scene.world.cut(&fronts.hint.addresses[0], node.address()));
+        };
+        let _target = release(&scene, Uplink::default(), strike).await;
+        assert!(is_served_within(&scene, seconds(60)).await);
+        let shown = texts(&delivered(&read_for(&mut session, seconds(10)).await, scene.stream));
+        assert!(!shown.is_empty(), "the tail at the front was mute");
+    });
+}
+
+#[test]
+fn only_a_member_gets_a_parcel_and_only_from_a_source_that_is_parted() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (member, stranger) = (scene.member().await.key, key_of("stranger"));
+        let gets_parcel = async |signer: &SecretKey, named: &SecretKey, site: &Site, tenure| {
+            let (server, group, member) = (site.key(), scene.owner.id(), Some(named.public()));
+            let word = signer.sign(Delivery { server, group, tenure, parcel: None, member });
+            scene.wire(None).call((site, 0), &Request::Deliver(word)).await != Frame::Done
+        };
+        assert!(!gets_parcel(&member, &member, &scene.first, 0).await);
+        let (target, wait) = strand(&scene).await;
+        wait.abort();
+        assert!(!gets_parcel(&member, &member, &scene.first, 0).await);
+        sleep(seconds(10)).await;
+        assert!(!gets_parcel(&member, &member, &target, 1).await);
+        assert!(!gets_parcel(&stranger, &stranger, &scene.first, 0).await);
+        assert!(!gets_parcel(&stranger, &member, &scene.first, 0).await);
+        assert!(gets_parcel(&member, &member, &scene.first, 0).await);
+    });
+}
