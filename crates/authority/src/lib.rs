@@ -19,6 +19,7 @@ mod handoff;
 mod local_tenure;
 mod openings;
 mod outage;
+mod outcomes;
 mod peers;
 #[cfg(feature = "planted")]
 mod planted;
@@ -45,5 +46,5 @@ mod witnesses;
 use access::{Cut, Grant};
 pub use authority::Authority;
 use local_tenure::{ConfirmedCut, LocalTenure};
-pub use reopening::Reopening;
+pub use outcomes::Reopening;
 pub use retirement::Retirement;

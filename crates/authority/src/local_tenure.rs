@@ -112,6 +112,8 @@ impl LocalTenure {
             match cut {
                 // The witness that files its loss may call before it has heard so.
                 _ if self.is_stored_loss(cut.as_ref()) => {}
+                _ if cut.as_ref().is_none_or(|it| !it.group.tenure.governs())
+                    && self.authority.will_outrank(self.id.group) => {}
                 Some(cut) if matches!(cut.group.tenure.phase, Phase::Halted(_)) => {
                     let known = self.replica().known(self.id.group);
                     let has_lost = |it: &Arc<Known>| !it.chain.has(cut.group.tenure.chain.last());

@@ -15,59 +15,25 @@ use guildhall_host::Lane;
 use guildhall_machine::{Command, Group, Halt, Known, NoCopy, Phase, TenureId};
 use guildhall_protocol::{
     Amendment, Chain, ChainPart, CopyChoice, Cosignature, Frame, GroupId, Hint, LossOrder, Problem,
-    Provision, PublicKey, Signed, Time,
+    Provision, Signed,
 };
 use guildhall_replica::{Answer, COMMAND_BYTES, Floor, Load, bad_request};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
-use crate::Authority;
 use crate::comparing::Filed;
 use crate::cosignatures::has_phrase;
 use crate::outage::Outage;
 use crate::peers::Peer;
 use crate::stored_loss::lacks_settlement;
 use crate::witnesses::{possible_rivals, witnesses_of};
+use crate::{Authority, Reopening};
 
 /// Groups that are reopened at once.
 const GROUPS_AT_ONCE: usize = 128;
 /// A branch with more losses of its own waits for the operator, or two live copies would take turns for ever.
 const OUTRANKINGS_MAX: usize = 2;
-
-/// What became of a stopped group.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[allow(missing_docs)]
-#[serde(rename_all = "snake_case", tag = "outcome")]
-pub enum Reopening {
-    /// It is served again. Nothing that was saved before `copied` is lost.
-    Reopened { loss: u32, copied: Time },
-    /// It has gone on at another server.
-    Elsewhere { server: PublicKey },
-    /// It has no standing order, or has a standby, so only its owner's order reopens it.
-    NeedsOwner { owner: PublicKey },
-    /// No other server that knows its chain has answered.
-    NoAnswer,
-    /// Another reopening by a copy of this server outranks the one that this copy went on by.
-    Objections,
-    /// The copy has commits of a branch that has lost, or is of a handoff that did not happen.
-    OtherBranch,
-    /// The copy came from another server, and lacks a purge whose text it has withheld.
-    Torn,
-    /// Its chain is at the limit of records.
-    ChainFull,
-    /// The log did not take it. It may have been reopened.
-    Unsaved,
-    /// Its chain yields to a rival branch, which only its owner can settle.
-    Disputed,
-    /// The server has one replica, and so could not keep what it confirms.
-    OneReplica,
-    /// A disk does not give some of its history, or no fellow has said yet whether it has that.
-    Unreadable,
-    /// Its owner's order may be from an outage that is over: a witness answers, or its server has fed this copy since.
-    OldOrder,
-}
 
 /// A server that is asked, about any number of groups.
 struct Witness {
@@ -235,18 +201,26 @@ impl Authority {
         Run { authority: self, caller, witnesses: Mutex::default() }.reopen(group).await;
     }
 
-    /// Reopens `group` above an earlier reopening of this server's that has just stopped it. With no
-    /// witness nothing could have shown that one sooner, and the operator has given it up already.
-    pub(crate) async fn outrank_earlier_reopening(self: &Arc<Self>, group: GroupId) -> Option<()> {
+    /// Whether an earlier reopening of this server's has stopped `group`, which goes on above it unasked.
+    /// With no witness nothing could have shown that one sooner, and the operator has given it up already.
+    pub(crate) fn will_outrank(&self, group: GroupId) -> bool {
         let (shard, own) = (self.replica.shard(group), self.replica.config.key.public());
-        let (copy, known) = (shard.view().stopped(group).cloned()?, self.replica.known(group)?);
-        let chain = &copy.tenure.chain;
-        let is_due = matches!(copy.tenure.phase, Phase::Halted(Halt::LongerChain))
-            && known.chain.only_outranks(chain)
-            && chain.records().len() - chain.fork(&known.chain)? <= OUTRANKINGS_MAX
-            && witnesses_of(&copy, shard.log.now()).all(|it| it.server == own);
-        let caller = is_due.then_some(Caller::OperatorAnyway { is_named: false })?;
-        Run { authority: self, caller, witnesses: Mutex::default() }.reopen(group).await.map(drop)
+        let stopped = shard.view().stopped(group).cloned();
+        stopped.zip(self.replica.known(group)).is_some_and(|(copy, known)| {
+            let chain = &copy.tenure.chain;
+            let losses = |fork| chain.records().len() - fork;
+            matches!(copy.tenure.phase, Phase::Halted(Halt::LongerChain))
+                && known.chain.only_outranks(chain)
+                && chain.fork(&known.chain).is_some_and(|fork| losses(fork) <= OUTRANKINGS_MAX)
+                && witnesses_of(&copy, shard.log.now()).all(|it| it.server == own)
+        })
+    }
+
+    pub(crate) async fn outrank_earlier_reopening(self: &Arc<Self>, group: GroupId) {
+        if self.will_outrank(group) {
+            let caller = Caller::OperatorAnyway { is_named: false };
+            Run { authority: self, caller, witnesses: Mutex::default() }.reopen(group).await;
+        }
     }
 
     /// Takes an amendment that names no standby, and answers with the chain.

@@ -144,8 +144,10 @@ impl<'a> Exchange<'a> {
             let is_new = signs.failure.is_none_or(|last| last.fault != fault);
             self.group.direct_call_failed(&link, &fault, is_new);
         }
-        self.group.carry_if_unserved(&fault);
         let failure = fault.failure();
+        if failure == Failure::Unavailable {
+            self.group.carry_if_unserved();
+        }
         attempt.note(&link, fault);
         failure
     }

@@ -19,6 +19,11 @@ impl TenureState {
         matches!(self.unheld_phase(), Phase::Incoming(_) | Phase::Standby)
     }
 
+    /// Whether it is a promised copy that has been held since.
+    pub fn is_held_copy(&self) -> bool {
+        self.is_copy() && matches!(self.phase, Phase::Halted(_))
+    }
+
     /// The other server of the handoff that it is in, or was in when it was held.
     pub fn counterpart(&self) -> Option<&Hint> {
         match self.unheld_phase() {

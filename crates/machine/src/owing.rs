@@ -10,7 +10,7 @@ use std::sync::Arc;
 use guildhall_protocol::limits::MISSING_RANGES_MAX;
 use guildhall_protocol::{Chain, Content, Positions, Slot, decode, index_of};
 
-use crate::history::Stream;
+use crate::history::{Stream, merged};
 use crate::{Foretold, Group, Outcome, Phase, TenureId, View};
 
 impl Stream {
@@ -43,26 +43,6 @@ impl Stream {
             |it: Positions| numbering.position(it.start)..numbering.position(it.end - 1) + 1;
         Some(ranges.into_iter().flat_map(|range| numbering.survivors(placed(range))).collect())
     }
-}
-
-/// The fewest ascending ranges that hold just `ranges`, and span none of `edges`.
-pub(crate) fn merged(mut ranges: Vec<Positions>, edges: &BTreeSet<u64>) -> Vec<Positions> {
-    ranges.sort_unstable_by_key(|range| range.start);
-    ranges.dedup_by(|next, kept| {
-        let meets = next.start <= kept.end;
-        if meets {
-            kept.end = kept.end.max(next.end);
-        }
-        meets
-    });
-    let pieces = |Positions { start, end }| {
-        let inner = edges.range(start + 1..end).copied();
-        std::iter::once(start)
-            .chain(inner.clone())
-            .zip(inner.chain([end]))
-            .map(|(from, to)| from..to)
-    };
-    ranges.into_iter().flat_map(pieces).collect()
 }
 
 impl Group {

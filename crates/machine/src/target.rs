@@ -157,7 +157,10 @@ impl View {
         changes: &mut Changes,
     ) -> Option<Outcome> {
         let held = self.groups.get(&id).filter(|held| held.tenure.arrival == attempt)?;
-        held.tenure.source()?;
+        let is_dead = matches!(step, TargetStep::Discard { even_ready: true });
+        if !(is_dead && held.tenure.is_held_copy() && self.rules().has(Rule::AnyWholeCopy)) {
+            held.tenure.source()?;
+        }
         match step {
             TargetStep::Discard { even_ready } if even_ready || held.is_unpromised_copy() => {
                 self.discard(id, changes);

@@ -81,6 +81,17 @@ async fn ask_source(local: &LocalTenure, attempt: u64, source: &Hint) {
     }
 }
 
+/// Drops a promised copy that is held, if its source serves on and no release to this server is known.
+pub(super) async fn drop_if_abandoned(local: &LocalTenure) -> Option<()> {
+    let (replica, tenure) = (local.replica(), local.glance()?.group.tenure.clone());
+    let source = Peer::new(replica, tenure.counterpart().filter(|_| tenure.is_held_copy())?);
+    let request = PeerRequest::Fate { tenure: local.id, attempt: tenure.arrival };
+    let is_dead = matches!(source.ask(&request, Lane::History, WAIT_LIMIT).await?, PeerFrame::No);
+    let has_moved = replica.known(local.id.group).is_some_and(|it| it.tenure() >= local.id);
+    (is_dead && !has_moved).then_some(())?;
+    discard(local, tenure.arrival, true).await.ok()
+}
+
 /// A source can say for ever that an attempt goes on, and release it long after the group has gone
 /// elsewhere. The homes that the owner named then have the chain.
 async fn ask_homes(local: &LocalTenure, attempt: u64) {

@@ -100,7 +100,7 @@ impl Common {
                 self.period_s = Some(self.period_s / 2).filter(|it| *it > 0)?;
                 continue;
             };
-            let rows = news(&*local.glance()?.group, &self.heads, answers);
+            let rows = news(&local.glance()?.group, &self.heads, answers);
             for rows in rows.chunks(FORETOLD_MAX) {
                 let withhold = Command::Withhold { tenure: local.id, rows: rows.to_vec() };
                 local.shard().propose(&withhold).await.ok()?;

@@ -28,10 +28,11 @@ const LOOK_PAUSE_MAX: Duration = Duration::from_secs(10);
 
 /// Runs on the leader, and erases a stopped tenure when it can.
 pub async fn await_successor(local: LocalTenure, attempt: u64) {
-    local.authority.outrank_earlier_reopening(local.id.group).await;
     let (mut common, mut is_kept) = (None::<Common>, false);
     for looks in 1.. {
+        local.authority.outrank_earlier_reopening(local.id.group).await;
         sleep(backoff(looks, LOOK_PAUSE_MAX, local.replica().host.random.below(u64::MAX))).await;
+        super::fate::drop_if_abandoned(&local).await;
         let tenure = local.glance().map(|cut| cut.group.tenure.clone());
         let Some((tenure, known)) = tenure.zip(local.later_chain()) else { continue };
         common.take_if(|it| it.record != known.chain.current().record);

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use futures::future::select_ok;
 use guildhall_flow::WAIT_LIMIT;
 use guildhall_protocol::limits::PARCEL_ROUNDS_MAX;
-use guildhall_protocol::{Delivery, Frame, Hint, Parcel, Problem, Request};
+use guildhall_protocol::{Delivery, Frame, Hint, Parcel, Request};
 use tokio::time::{sleep, timeout};
 
-use crate::{Error, Fault, Group, Link};
+use crate::{Error, Group, Link};
 
 /// Who carries.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -75,8 +75,7 @@ impl Group {
     }
 
     /// The target of a handoff that has never answered the user may be waiting for its seals.
-    pub(crate) fn carry_if_unserved(&self, fault: &Fault) -> Option<()> {
-        (*fault == Fault::Problem(Problem::Unavailable)).then_some(())?;
+    pub(crate) fn carry_if_unserved(&self) -> Option<()> {
         let (chain, target) = (self.chain()?, self.card()?.hint);
         let [.., source, last] = *chain.tenures() else { return None };
         let is_due = last.copied.is_none()

@@ -26,6 +26,7 @@ pub use page::{Blanks, PAGE_BYTES_MAX};
 pub use purges::Purges;
 pub use reader::{Reach, Reader, blocks_of};
 pub(crate) use retries::{Retries, Retry};
+pub(crate) use searches::merged;
 pub use skeleton::{skeleton_key, skeleton_space};
 pub use stream::{SavedStream, Stream};
 pub use writer::BlockWriter;

@@ -1,5 +1,6 @@
 //! What a stopped copy and its successor look up, to compare their histories.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use guildhall_protocol::{Head, Positions, Slot, Time, decode};
@@ -63,8 +64,28 @@ impl Reader<'_> {
                 let held = purged.iter().map(|it| it.start..it.end.min(size));
                 ranges.extend(held.filter(|it| !it.is_empty()));
             }
-            ranges = crate::owing::merged(ranges, &<_>::default());
+            ranges = merged(ranges, &BTreeSet::new());
         }
         Ok(ranges)
     }
+}
+
+/// The fewest ascending ranges that hold just `ranges`, and span none of `edges`.
+pub(crate) fn merged(mut ranges: Vec<Positions>, edges: &BTreeSet<u64>) -> Vec<Positions> {
+    ranges.sort_unstable_by_key(|range| range.start);
+    ranges.dedup_by(|next, kept| {
+        let meets = next.start <= kept.end;
+        if meets {
+            kept.end = kept.end.max(next.end);
+        }
+        meets
+    });
+    let pieces = |Positions { start, end }| {
+        let inner = edges.range(start + 1..end).copied();
+        std::iter::once(start)
+            .chain(inner.clone())
+            .zip(inner.chain([end]))
+            .map(|(from, to)| from..to)
+    };
+    ranges.into_iter().flat_map(pieces).collect()
 }

@@ -19,10 +19,13 @@ async fn witnessed() -> (Scene, Site) {
     (scene, home)
 }
 
-/// Strands the group, with an owner who has learnt of the release and carries nothing.
+/// Strands the group, with an owner who has learnt of the release. Nobody can carry to the target.
 async fn abandon(scene: &Scene) -> Site {
     let (target, wait) = strand(scene).await;
     wait.abort();
+    for carrier in ["owner:0", "home:0"] {
+        target.each(|node| scene.world.cut(carrier, node.address()));
+    }
     assert!(scene.owner.locate().await.is_err());
     assert_eq!(scene.owner.chain().unwrap().current().server, target.key());
     target

@@ -51,3 +51,27 @@ fn a_standby_that_is_restored_from_before_the_group_came_to_it_holds_that_until_
         assert_eq!((standby.status(0).held_groups, standby.status(0).groups), (0, 1));
     });
 }
+
+#[test]
+fn a_promise_that_was_abandoned_is_not_held_for_good_by_a_restored_target() {
+    for is_standby in [false, true] {
+        run(async {
+            let Guarded { scene, standby, .. } = Guarded::new().await;
+            let target = if is_standby { standby } else { scene.site("second").await };
+            let wait = crate::stage::order(&scene, &target);
+            while !target.is_in_phase("promised") {
+                sleep(ms(1)).await;
+            }
+            crate::stage::part(&scene, &scene.first, &target);
+            assert!(wait.await.unwrap().is_err());
+            let keeper = Keeper::new(&scene.world, "kept", &target);
+            keeper.back_up().await.unwrap();
+            keeper.restore(&target, &[0]).await;
+            assert_eq!(target.status(0).held_groups, 1);
+            scene.world.heal();
+            sleep(seconds(40)).await;
+            assert_eq!(target.status(0).held_groups, 0);
+            assert_eq!(target.is_in_phase("standby: following"), is_standby);
+        });
+    }
+}
