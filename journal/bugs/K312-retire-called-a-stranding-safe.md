@@ -17,3 +17,5 @@ A home has a blind spot too. It called itself safe while it was cut off from an 
 That user loses no group, since the authority's own `server retire` then lists the home. The manual names both.
 
 **Test.** `a_member_with_no_home_is_not_promised_a_way_past_a_retirement`, in the command line's `moves.rs`.
+
+**Still open.** With the old server off, that member knows no address that answers, so no design reaches them. A refusal would need to know who has been back. The expected failure is in `known/strays.rs`.

@@ -1,6 +1,6 @@
 # K68: Nobody serves a released group while source and target cannot talk
 
-**A stated limit,** since nothing is lost by it any more: [the owner can reopen the target's copy](#reopening-at-the-target). Found by a model that read the journal and the manual.
+**Fixed** wherever the owner, [a member or a home](#members-and-homes-carry) reaches both servers. Found by a model that read the journal and the manual.
 
 ## How it showed
 
@@ -140,6 +140,22 @@ If the source had released unheard, the loss is a rival of that release, and bot
 
 **Still refused:** a copy with a withheld slot whose purge has not come, which needs a pass of several requests after the promise. So is one with only some of its seals whose release nobody has seen, which needs over a thousand circles.
 
-## Open again
+## Members and homes carry
 
-The tester of limits, a model, showed that a member who reaches both servers is not served (the case `limits/14`). Only the owner may carry the seals. No fix has been tried yet. The expected failure is in `crates/server/tests/known/two_histories.rs`.
+The tester of limits, a model, showed that a member who reaches both servers was not served (the case `limits/14`).
+
+Each replica of a source now pings the target of its release. While that is silent, it gives any member a *summons*: an empty parcel, which the target takes as leave to answer. So the target needs no new rule of access, and nothing shows before the release.
+A client asks for one when a tenure that has never answered it is unavailable. The source's leader also sends it by each of the group's witnesses, so a home finishes the handoff with nobody online.
+
+| Option | Why not |
+|---|---|
+| Members begin at the target, with the record as their proof | During a slow handoff a whole crowd would draw 48 KiB each over the slow link. |
+| Send the old tenure's key, so that the target makes the seals | One parcel for any number of circles, but the target could sign as the source. |
+| Let members carry only one round | A group of over 1,024 streams would stay unserved, which shows one bit anyway. |
+| Send the seals locked before the release, and carry only their key | It would show nothing, but changes the freeze. Not built. |
+
+**Cost.** While the servers are parted, any member or witness can see how many thousands of circles there are. Before, only the owner could.
+
+**What stays.** Nobody reaches both servers, or only a newcomer does. Or the link passes pings and no seals.
+
+**Tests.** `one_history/carriers.rs`. Those of a member and of a home failed first.

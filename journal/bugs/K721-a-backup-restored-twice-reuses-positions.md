@@ -12,4 +12,10 @@ A tenure that its own server's earlier reopening outranks now fails `status`, an
 ## A lower second draw
 
 The tester of the clients' fixes, a model, restored one backup twice with `--anyway` and no witness. Half the time the second reopening draws a lower number than the first. TypeScript members who saw the first are then locked out,
-while `status` passes and `server reopen` says that no group is held. A member of the command line makes the server stand down, and a further reopening then mends it. This is open, and has no test.
+while `status` passes and `server reopen` says that no group is held. A member of the command line makes the server stand down, and a further reopening then mends it.
+
+**Fixed.** The TypeScript client now shows its chain to an authority that is behind, as the Rust one did. A group with no witness that is outranked so then reopens above that branch by itself, and loses nothing of its own.
+It does that only while its branch has at most two losses, so two live copies stop taking turns. With a witness it still stands down, and `status` names the step.
+
+At first a write that met the moment between the two steps was told `Stopped`. That showed only on real processes. Such a request now waits.
+The test above no longer has the operator act, and failed so before the fix. `stranded.test.ts` has one for TypeScript.

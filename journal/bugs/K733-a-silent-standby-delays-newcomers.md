@@ -11,6 +11,7 @@
 | Wait less | It gives up the same protection for whoever is far from the standby. |
 | Leave a silent standby out of new links | Those links could not find a rescue, and the old ones would still wait. |
 
-The wait could go once an authority confirms nothing without a lease that a rescue waits out.
+The wait could go once an authority confirms nothing without a lease that a rescue waits out. But a dead standby must not stop a group, and the case has no other witness. So its server must go on confirming
+while the standby is silent, lease or no lease, and the first row holds.
 
 **Test.** The expected failure in `known/silent_standbys.rs`.

@@ -85,7 +85,19 @@ with the clocks rolled back too and the entry sent again. In 3 of 16 groups the 
 | Ask the authority what it has purged, and withhold only that | The slots would lack their purges, so what may be the only copy of a branch could no longer be verified |
 | Have the authority remember erased circles | The backup may end at any commit, so it would keep an id for each, for good |
 
-## Open again: a stopped copy keeps purged text
+## A stopped copy follows its successor's purges
 
-The tester of limits, a model, showed it after a rescue in which the old server took one write (the case `limits/19`). Such a copy is kept or erased whole. It could lose all text up to where the histories part.
-No fix has been tried yet. The expected failure is in `crates/server/tests/known/two_histories.rs`.
+The tester of limits, a model, showed purged text staying after a rescue in which the old server took one write (the case `limits/19`).
+
+| Option | Result |
+|---|---|
+| Drop all text up to where the histories part | The copy could no longer stand in for a successor that is lost. |
+| Ask the successor what it has purged of the commits that both have | **Chosen.** The copy owes those purges as a standby may, and a reopening lists them as missing. |
+
+It finds the last common commit of each stream by halving, so a position that a rollback has used twice loses nothing. It asks by periods of time, since a cursor would show how long a circle has grown.
+
+**Cost.** One call every 10 s for each 256 streams of a kept copy. Across a loss, a former server or standby can learn which texts that it holds of a circle are purged, and whether the circle is erased. Across handoffs it learns nothing of circles.
+
+**Still open.** Purged names and topics stay (the expected failure in `known/strays.rs`). So do texts beyond 2,048 purged ranges of a stream, those of circles that only handoffs have followed, and those of a circle that was erased while the copy was not asking.
+
+**Test.** `a_stopped_copy_erases_what_its_successor_purges_and_can_still_go_on`, which extends the former expected failure. The case passes, with and without its control.

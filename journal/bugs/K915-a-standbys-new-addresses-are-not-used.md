@@ -8,6 +8,7 @@
 
 **Fix.** A hint that is given again becomes its server's first, as it already did in TypeScript. Both clients also keep it when the authority has those addresses already.
 
-**Left.** Her other devices still call the old addresses, until `standby name` or `rescue --server` is run there. Trying every known hint was not built.
+**Her other devices** called the old addresses too. Both clients now try the first hint alone for a second, and then every other, and the one that the authority names. That costs one more round trip.
+The test is `a_device_that_knows_only_a_standbys_old_addresses_finds_it`. With the authority lost as well, such a device needs `rescue --server`.
 
 **Test.** `a_hint_that_is_given_again_comes_before_its_servers_other_addresses` in the client's `group/directory.rs`.

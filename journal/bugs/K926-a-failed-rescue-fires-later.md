@@ -1,6 +1,6 @@
 # K926: a rescue that failed fires later, even after a dismissal
 
-**Open.** Found by the tester of the fixes for one history, a model. The group's server and one home are down. The standby is cut off during its 5 s wait for that home, and `rescue` exits 8. The server returns and gives receipts, and then the standby's link does.
+**Fixed.** Found by the tester of the fixes for one history, a model. The group's server and one home are down. The standby is cut off during its 5 s wait for that home, and `rescue` exits 8. The server returns and gives receipts, and then the standby's link does.
 
 | Meanwhile the owner | Then | 0.5.0 |
 |---|---|---|
@@ -10,5 +10,8 @@
 
 **Cause, by reading.** `reopening.rs` stores the loss on an answer that is up to 5 s old. `comparing.rs` shows and serves it at any later time, and `disputes.rs` ranks an ordered loss above a dismissal. The waiting record is in the directory, so clients are given it.
 
-**A possible fix,** not yet tried. A waiting tenure reads a witness's chain before it shows its own, and needs the owner's repeat if she has signed since or the source serves. Nobody is given an unwitnessed record.
-To undo the stored loss would bring back K611, K635 and K729, and K721 in full. The expected failure is in `crates/server/tests/known/late_losses.rs`.
+**Fix.** [A stored loss lies beside the copy](../decisions/a-loss-waits-beside-its-copy.md), which is still fed. No directory has the record until a witness does. Unasked, it is shown only while every witness answers, and none has heard from the old server since.
+
+**What stays.** A witness may file the record and die before it says so. When it returns the rescue takes effect, but from the copy as it is then. If the standby has been dismissed and has erased that, the group stops until its owner settles.
+
+**Tests.** `saved/failed_rescues.rs`. Three of its five were seen to fail first. The tester's script passes in all four stories, with and without its control.

@@ -1,7 +1,19 @@
 # K927: a reopening from a backup erases the standby's newer copy
 
-**Open.** Found by the tester of the fixes for one history, a model. After a restore, `server reopen` advises `group reopen`. That goes on from the backup with no word that the live standby has more, and the standby erases its copy within 8 s. Release 0.5.0 does the same.
+**Fixed.** Found by the tester of the fixes for one history, a model. After a restore, `server reopen` advises `group reopen`. That goes on from the backup with no word that the live standby has more, and the standby erases its copy within 8 s. Release 0.5.0 does the same.
 
 **Cause, by reading.** `erase_if_dismissed` in `machine/src/standby.rs` takes the end of the appointment by a loss for a dismissal.
 
-**A possible fix,** not yet tried. Keep that copy as stopped until `server drop`. Have `group reopen` refuse without `--server` while there is a standby, and advise `rescue`. The expected failure is in `crates/server/tests/known/late_losses.rs`.
+**Fix.** A reopening that names no server first asks the standby. It is refused with `OlderCopy` if that has a further commit of a member's, or is silent. If the owner names the server, the standby keeps its copy as stopped.
+It erases that once the group is known to have all its members' commits, and otherwise [follows the purges](K87-a-stopped-tenure-was-kept-for-good.md) until `server drop`.
+
+| Option | Why not |
+|---|---|
+| Refuse wherever there is a standby | It breaks the documented command where nothing is at stake, as in the case `rescue/07`. |
+| Count circles in the refusal | It would tell the owner of writes in hidden ones. They do count for keeping the copy. |
+
+`group reopen --server` now also fails if another server serves the group. It had said "Reopened" and done nothing.
+
+**What stays.** The chain lets a former standby declare no loss, so its kept copy is not one that the group can simply go back to.
+
+**Tests.** `saved/kept_copies.rs`, one of which was the expected failure. The tester's script passes, with and without its control.

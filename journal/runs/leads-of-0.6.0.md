@@ -6,8 +6,7 @@ The testers and the authors of 0.6.0's fixes, all models, left these. Most come 
 |---|---|
 | Memory | The log does not wait while checkpoints fail, so K700 may return on a full disk. Kicks and new keys may kill a standby as K924's renewals do. |
 | Access | A stale grant in flight at a home may let a new tail read briefly past a block. A new owner's first key signs endorsements and mandates until the chain names the recovery key. A stalled tail keeps a finished backfill, with any purged text. |
-| `status` | Any owner's dead standby fails the operator's. It passes at a target whose promised copy waits, at a source whose target began and then died, and at a restored standby to which the group had been handed. |
-| Disputes | `standby name` of a server on the other branch exits 0. `--anyway` can use another group's old order if all its servers are silent. A TypeScript client whose home was cut off did not find a rescued group. |
+| Disputes | A TypeScript client whose home was cut off did not find a rescued group. An offer beyond a beaten branch's last tenure may make the next handoff to that server fail once. |
 | Time | During a leap's trial a standby shows the whole outage as lag, and a rescue may set the group's time back. |
 | Clients | Decisions that 0.5.0 stored have no stamp, as in K974. Two large losses can leave 1,024 failed items, so that `add` fails. Each wider run of `WRITES_SEEDS` has found something, and none has passed over 60. |
 | Members | Revoking by an invite's id may leave the circle of a `--with` link open. `home change` on a device that lacks a group may leave the former home named there. The libraries' `purge` gives a receipt for an application key. |
