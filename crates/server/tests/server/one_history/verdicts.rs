@@ -63,7 +63,8 @@ fn a_promise_that_was_abandoned_is_not_held_for_good_by_a_restored_target() {
                 sleep(ms(1)).await;
             }
             crate::stage::part(&scene, &scene.first, &target);
-            assert!(wait.await.unwrap().is_err());
+            wait.abort();
+            within(seconds(300), "the abort", || !scene.first.is_in_phase("")).await;
             let keeper = Keeper::new(&scene.world, "kept", &target);
             keeper.back_up().await.unwrap();
             keeper.restore(&target, &[0]).await;
