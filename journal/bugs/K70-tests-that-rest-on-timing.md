@@ -6,7 +6,7 @@
 |---|---|---|
 | After a full disk is freed, only a limit of 400 s bounded how long a server goes on saying `Full` | A replica must first hear of its peers' room. In the tests that takes 0 to 3 ms of simulated time. | **Mended.** `until_room` in `full_disks.rs` gives that step a limit of its own, of 1 s. |
 | The test of a firewall that forgets hung in 2 runs of 6, before a mend on a presumed cause | Not proven | `a_read_takes_a_new_connection_when_a_firewall_has_forgotten_the_idle_one` passed 60 of 60, four at a time on two cores. Unchanged. |
-| In the story `strangers`, a TypeScript user may need a little over the rule's 5 s | The client pauses for up to 5 s between tries, as the protocol says, and must then join. | **Open**, although the pause is now shorter: [K393](K393-late-admission-after-strangers-leave.md). |
+| In the story `strangers`, a TypeScript user may need a little over the rule's 5 s | The client stayed away for 6.5 s once it was turned away. | **Fixed:** [K393](K393-late-admission-after-strangers-leave.md). |
 | `checks`' `faults` exits 1 if no request of its flood meets `Busy` | The first guess, slow checks of signatures, was wrong. The story paused two replicas and only then encoded 8,192 entries, and a replica turns callers away 0.44 s after losing its quorum. | **Mended.** The pause begins once every request is ready to leave. At a load of about 160, 3 floods of 8 met `Busy` before, and 12 of 12 after. One that meets none is now judged and repeated, up to four in all. |
 | `faults` crashed at its oversized entry | The TypeScript client now refuses to send one. | **Mended.** The story sends that entry by itself, so the server is still the one that is judged. |
 | `faults` called a true refusal of an `Accept` false | Its user had left the group and come back since the offer. That ends an offer, which `refusalsAreTrue` did not know. | **Mended.** The rule allows that refusal if the user was out at some time since the last offer. |

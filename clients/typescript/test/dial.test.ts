@@ -91,6 +91,23 @@ test("a replica that says to wait is the only one dialled", async () => {
   assert.deepEqual(open, [true]);
 });
 
+test("a caller who is turned away has a second left to be in within five", async ({ mock }) => {
+  const listener = createServer((socket) => socket.once("data", () => socket.end(Uint8Array.of(0x16, 3, 3, 0))));
+  await once(listener.listen(0, "127.0.0.1"), "listening");
+  const address = `127.0.0.1:${(listener.address() as AddressInfo).port}`;
+  const waits = mock.method(globalThis, "setTimeout", (wake: () => void, _ms: number) => setImmediate(wake));
+  const call = {
+    server: "",
+    address,
+    lane: "live",
+    body: new Uint8Array(),
+    signal: new AbortController().signal,
+  } as const;
+  await assert.rejects(new PinnedTransport().call(call)[Symbol.asyncIterator]().next());
+  listener.close();
+  assert.equal(waits.mock.calls.at(-1)?.arguments[1], 4000);
+});
+
 test("a balancer's address gives one connection for each time that it is listed", async () => {
   const sockets: Socket[] = [];
   const listener = createServer((socket) => {

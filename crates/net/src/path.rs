@@ -11,6 +11,9 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::gauge::Gauge;
 
+/// A caller who was turned away is to be in within the limit of when there is room. A fifth is left for the try.
+const STAY_AWAY: Duration = Duration::from_secs(WAIT_LIMIT.as_secs() * 4 / 5);
+
 /// A limit allows for this many of the estimator's timeouts, so a packet may be lost three times.
 pub(crate) const TIMEOUTS: u32 = 4;
 /// A peer cannot stretch a limit past this by answering ever more slowly.
@@ -63,7 +66,7 @@ impl Path {
     pub async fn until_welcome(&self) {
         let turned_away = *self.0.turned_away.lock();
         if let Some(at) = turned_away {
-            sleep_until(at + WAIT_LIMIT).await;
+            sleep_until(at + STAY_AWAY).await;
         }
     }
 
@@ -137,6 +140,14 @@ impl Path {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_caller_who_was_turned_away_has_a_second_left_to_be_in_within_five() {
+        let (path, began) = (Path::default(), Instant::now());
+        path.turned_away();
+        path.until_welcome().await;
+        assert_eq!(began.elapsed(), Duration::from_secs(4));
+    }
 
     #[test]
     fn limits_stretch_on_a_slow_path_only() {

@@ -13,6 +13,8 @@ const ED25519_SPKI_PREFIX = "302a300506032b6570032100";
 const CONNECT_LIMIT_MS = 5000;
 /** A busy server says "wait" by sending the first bytes of its handshake singly, each within so long of the last. */
 const WAIT = { bytes: 4, ms: 6500 };
+/** A caller who was turned away is to be in within 5 s of when there is room. A fifth is left for the try. */
+const STAY_AWAY_MS = 4000;
 const PING_LIMIT_MS = 5000;
 const WINDOW_BYTES = 1 << 20;
 /** No server allows fewer on one connection. Past its limit, a call would wait until a tail had ended. */
@@ -169,7 +171,7 @@ async function connect({ server, address, lane, connected }: Call, closing: Abor
     return made;
   } catch (error) {
     // It has too many callers, and a crowd that dialled again at once would leave it no time for anything else.
-    if (line.socket?.bytesRead === WAIT.bytes) await sleep(WAIT.ms, signal);
+    if (line.socket?.bytesRead === WAIT.bytes) await sleep(STAY_AWAY_MS, signal);
     closing.abort();
     throw error;
   } finally {

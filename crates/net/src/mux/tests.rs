@@ -87,6 +87,22 @@ fn an_unread_reply_holds_one_window_and_delays_no_other() {
 }
 
 #[test]
+fn a_user_on_a_slow_link_is_handed_some_of_each_16_kib_of_a_reply() {
+    let (mut client, mut server) = ends();
+    let call = client.open("".into()).unwrap();
+    carry(&mut client, &mut server, 100);
+    server.write(call, vec![0; WINDOW_BYTES].into(), true);
+    let mut handed = 0;
+    for piece in output(&mut server).chunks(16 << 10) {
+        client.receive(piece, &mut Vec::new()).unwrap();
+        let (bytes, _) = read(&mut client, call);
+        assert!(!bytes.is_empty());
+        handed += bytes.len();
+    }
+    assert_eq!(handed, WINDOW_BYTES);
+}
+
+#[test]
 fn a_reply_that_is_cut_off_does_not_pass_for_a_whole_one() {
     let (mut client, mut server) = ends();
     let calls = [(); 2].map(|()| client.open("".into()).unwrap());

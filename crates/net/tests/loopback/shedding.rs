@@ -52,7 +52,7 @@ async fn a_caller_who_is_turned_away_stays_away() {
     assert_eq!(fetch(&net, server.call("hello")).await, Err(refusal));
     drop(held);
     assert!(fetch(&net, server.call("again")).await.is_ok());
-    assert!(began.elapsed() >= Duration::from_secs(5));
+    assert!(began.elapsed() >= Duration::from_secs(4));
 }
 
 #[tokio::test]
