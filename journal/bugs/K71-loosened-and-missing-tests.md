@@ -13,6 +13,8 @@
 | Nothing tested that only `Yes` answers the seals | `only_a_yes_to_the_seals_counts_as_an_activation`. It fails if any answer is taken. |
 | Nothing tested that an order goes by the authority's time | `an_order_that_begins_a_handoff_expires_by_the_authoritys_time`. That mend was not undone to see it fail. |
 | A third join, signed while the second is live, was said to have no test | It has one: `a_late_refusal_of_a_join_that_was_already_signed_anew_causes_no_third`. |
+| The simulation's forks went to one idle user | She writes after half of them, and her client must still keep the false head. She did so 130 times in 80 seeds. |
+| Its owners never left | A keeper leaves a circle of theirs, which the final check then reads as the other keeper: 507 times in 80 seeds. No group's owner leaves. |
 
 ## The strict form is an expected failure
 
@@ -22,8 +24,6 @@
 | It does not judge what a former authority signs for a member who was away | [K61](K61-a-former-authority-gives-receipts.md) |
 | A home may hold a request for 17.2 s, where it was 14.5, and mute a tail for longer | [K66](K66-a-home-delays-and-reorders.md) |
 | The simulation's liars leave fragments alone | `a_source_may_alter_a_fragment_of_a_request_with_no_seals`. A liar cannot yet tell from one fragment whether its request has seals. |
-| Its forks go to one idle user | `forks_go_to_a_user_who_writes` in `blind_spots.rs`, seen to turn once she writes |
-| Its owners never leave | `owners_leave_too`, beside it, seen to turn once they do. The final check reads each stream as its maker. |
 
 ## Left as it is
 

@@ -40,6 +40,10 @@ impl Chain {
     /// branches at least one yields, unless two owners have each settled theirs, or both end with one
     /// order and so at one server.
     pub fn yields_to(&self, rival: &Self) -> bool {
+        #[cfg(feature = "planted")]
+        if crate::verify::planted::has(crate::verify::planted::Fault::NobodyYields) {
+            return false;
+        }
         let contest = self.contest(rival);
         let (Some(fork), crate::Contest::Undecided) = (self.fork(rival), contest) else {
             return contest.is_better();

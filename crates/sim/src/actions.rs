@@ -165,6 +165,7 @@ impl<'a> Actor<'a> {
                 let heir = self.cast.users[(self.user + 1) % KEEPERS].client.user();
                 handle.pass_ownership(self.guild.id.stream(), heir).await.map(drop)
             }
+            Action::Leave if self.user < KEEPERS => self.bequeath().await,
             Action::Retract if dice.one_in(8) => self.retract_some(stream).await,
             Action::Set if dice.one_in(2) => self.write(Action::Moderate, stream).await,
             _ => self.write(action, stream).await,
@@ -262,6 +263,33 @@ impl<'a> Actor<'a> {
         // A failure is the guest's, and is judged by their route.
         let _ = self.cast.stage.vet(handle, answered.await);
         Ok(())
+    }
+
+    /// Makes a circle and leaves it, once the other keeper can read all of it and write there for good.
+    async fn bequeath(&mut self) -> Result<(), Error> {
+        let (user, creation) =
+            ((self.user + 1) % KEEPERS, self.cast.sign_circle(self.guild, self.user).await?);
+        let (circle, handle) = (creation.stream, &self.guild.handles[user]);
+        let heir = handle.client().user();
+        self.submit(vec![creation]).await?;
+        self.submit(vec![self.handle.sign(circle, Content::Offer { user: heir }).await?]).await?;
+        let mut guest = Self { user, handle, streams: Vec::new(), posted: Vec::new(), ..*self };
+        let entered =
+            async { guest.submit(vec![handle.sign(circle, Content::Accept).await?]).await };
+        // A failure is the heir's, and is judged by their route.
+        let _ = self.cast.stage.vet(handle, entered.await);
+        let promotion = Content::SetRole { user: heir, role: Role::Moderator };
+        self.submit(vec![self.handle.sign(circle, promotion).await?]).await?;
+        let row = self.handle.member(circle, heir).await?;
+        row.filter(|it| it.floor == 0 && it.role == Role::Moderator)
+            .ok_or(Refusal::NoSuchTarget)?;
+        self.guild.streams.lock().iter_mut().filter(|it| it.0 == circle).for_each(|it| it.1 = user);
+        self.submit(vec![self.handle.sign(circle, Content::Leave).await?]).await
+    }
+
+    /// Acts as the user of `handle`, who need not be of the cast.
+    pub fn on(self, handle: &'a Group) -> Self {
+        Self { handle, ..self }
     }
 
     /// Retracts some of the texts that the authority says are the user's, from any of their stays.

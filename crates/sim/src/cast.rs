@@ -19,7 +19,7 @@ use crate::fronts::FrontHost;
 use crate::operator::Operator;
 use crate::{Stage, faults, wire};
 
-/// The first users are keepers. They make every stream and are never removed, so at the end all
+/// The first users are keepers. They make every stream, and one of them stays in it, so at the end all
 /// history can be read through a client.
 pub const KEEPERS: usize = 2;
 pub const FOR_GOOD: Duration = Duration::from_secs(1 << 20);

@@ -15,6 +15,8 @@ pub enum Fault {
     ForgetStreamsLeft,
     /// A rival branch of the chain is taken for a lie of whoever shows it.
     OneBranch,
+    /// No rival branch stops a server.
+    NobodyYields,
     /// A purge, an expiry or a floor is believed without its warrant.
     NoWarrants,
     /// A skip is believed whatever its count of messages.

@@ -11,6 +11,7 @@ use guildhall_protocol::{Ask, Chain, Head, Operation, Signed, Statement, TailMod
 use tokio::time::timeout;
 
 use super::Adversary;
+use crate::actions::Actor;
 use crate::cast::NO_TAIL;
 use crate::dice::ms;
 use crate::{Cast, Rule};
@@ -42,6 +43,12 @@ pub async fn run(cast: Arc<Cast>, group: usize) {
             timeout(ms(600), until_deceived(adversary, &handle)).await
         {
             cast.stage.record.count("dupe: accepted a false head");
+            if dice.one_in(2) {
+                // A true receipt must not make her client forget the false head.
+                let sent =
+                    Actor::new(&cast, group, 0).on(&handle).send(guild.id.stream(), 1, 0).await;
+                sent.inspect(|()| cast.stage.record.count("dupe: wrote a message")).ok();
+            }
             if let Err(detail) = judge(&cast, &handle, &chain, &perjury).await {
                 cast.stage.record.violate(Rule::OneHistory, format!("after {head:?}, {detail}"));
             }

@@ -1,4 +1,5 @@
-//! The rounds of a run in which the sites are split, and the owner gives orders on both sides.
+//! The rounds of a run in which the sites are split, and the owner gives orders on both sides. Servers are
+//! struck in the middle of those, and at times the link comes back there.
 
 use std::sync::Arc;
 
@@ -36,7 +37,8 @@ impl Run {
             for _ in 0..=dice.index(3) {
                 use Order::*;
                 let orders = [Handoff, Handoff, Renewal, Amendment, OtherStandby, Pass];
-                self.give(&near, dice.pick(&orders[..5 + usize::from(passes_near)]), third).await;
+                let order = dice.pick(&orders[..5 + usize::from(passes_near)]);
+                self.amid("an order", &[&authority, third], self.give(&near, order, third)).await;
             }
         };
         let give_far = async {
@@ -44,7 +46,18 @@ impl Run {
             sleep(ms(dice.pick(&[0, 30, 200, 1000]) * dice.within(0..100) / 100)).await;
             self.split(&[&authority, third]);
             dice.pause(0..3000).await;
-            let rescued = cast.stage.vet(&far, far.rescue(Some(&standby.hint())).await);
+            let (hint, victims) = (standby.hint(), [standby, standby, cast.home()]);
+            let mut rescue = Box::pin(self.amid("a rescue", &victims, far.rescue(Some(&hint))));
+            let rescued = match timeout(self.moment(), &mut rescue).await {
+                Ok(rescued) => rescued,
+                Err(_) if dice.one_in(3) => {
+                    cast.stage.record.count("partition: it ends in the middle of a rescue");
+                    cast.stage.world.heal();
+                    rescue.await
+                }
+                Err(_) => rescue.await,
+            };
+            let rescued = cast.stage.vet(&far, rescued);
             for _ in 0..if rescued.is_ok() { dice.index(3) } else { 0 } {
                 let orders = [Order::Renewal, Order::Amendment, Order::Pass];
                 self.give(&far, dice.pick(&orders[..3 - usize::from(passes_near)]), third).await;
@@ -132,7 +145,14 @@ impl Run {
         let server = self.cast.operator(kept.chain.current().server);
         tracing::info!("{} of {} branches is kept", server.name, branches.len());
         for keeper in keepers {
-            match stage.vet(keeper, keeper.settle(&server.hint()).await) {
+            let hint = server.hint();
+            let victims = [server, server, self.cast.home()];
+            let mut settled = self.amid("a settlement", &victims, keeper.settle(&hint)).await;
+            if stage.vet(keeper, settled.clone()).is_err() {
+                self.mend().await;
+                settled = keeper.settle(&hint).await;
+            }
+            match stage.vet(keeper, settled) {
                 Ok(_) if kept.is_stopped => {
                     return stage.record.count("partition: the stopped branch is kept");
                 }

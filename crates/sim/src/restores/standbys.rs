@@ -55,7 +55,7 @@ impl Run {
             self.bear_with(liar).await;
         }
         let standby = dice.pick(&self.others());
-        self.appoint(&standby).await;
+        self.amid("an appointment", &[&standby, &self.authority()], self.appoint(&standby)).await;
         for _ in 0..dice.index(3) {
             use Fault::*;
             let victim = dice.pick(&[standby.clone(), self.authority()]);
@@ -100,7 +100,9 @@ impl Run {
         }
         let old = self.authority();
         match end {
-            End::Handoff => return self.move_to(standby).await,
+            End::Handoff => {
+                return self.amid("a handoff", &[standby, &old], self.move_to(standby)).await;
+            }
             End::RescueInAHandoff => {
                 drop(timeout(ms(dice.within(0..1200)), self.move_to(standby)).await)
             }
@@ -119,7 +121,7 @@ impl Run {
             old.replicas().for_each(|replica| old.kill(replica));
         }
         dice.pause(0..3000).await;
-        self.rescue(standby).await;
+        self.amid("a rescue", &[standby, standby, self.cast.home()], self.rescue(standby)).await;
         for _ in 0..if end == End::RescueAndTwoRestores { 2 } else { 0 } {
             dice.pause(1000..5000).await;
             standby.replicas().for_each(|replica| standby.kill(replica));
@@ -201,6 +203,44 @@ impl Run {
             }
             sleep(ms(500)).await;
         }
+    }
+
+    /// Strikes one of `victims` in the middle of `work`, and brings it back. The network stays as it is.
+    pub(super) async fn amid<T>(
+        &self,
+        step: &str,
+        victims: &[&Arc<Operator>],
+        work: impl Future<Output = T>,
+    ) -> T {
+        let (cast, dice, mut work) = (&self.cast, &self.cast.stage.dice, Box::pin(work));
+        if let Ok(outcome) = timeout(self.moment(), &mut work).await {
+            return outcome;
+        }
+        cast.stage.record.count(&format!("a fault in the middle of {step}"));
+        let strike = async {
+            use Fault::*;
+            let (victim, fault) =
+                (dice.pick(victims), dice.pick(&[Kill, PowerLoss, Blackout, Pause]));
+            let replica = victim.leader().filter(|_| dice.one_in(2));
+            faults::inflict(
+                cast,
+                victim,
+                replica.unwrap_or(dice.index(victim.replicas().end)),
+                fault,
+            );
+            dice.pause(0..5000).await;
+            for replica in victim.replicas() {
+                victim.node(replica).resume();
+                victim.start(replica);
+            }
+        };
+        futures::future::join(work, strike).await.0
+    }
+
+    /// How far into a step something happens. Steps take from a few round trips to most of a minute.
+    pub(super) fn moment(&self) -> std::time::Duration {
+        let dice = &self.cast.stage.dice;
+        ms(dice.within(0..dice.pick(&[30, 200, 1000, 40_000])))
     }
 
     pub(super) async fn mend(&self) {

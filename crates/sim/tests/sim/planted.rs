@@ -87,6 +87,12 @@ fn a_client_that_knows_only_one_branch_is_locked_out_by_a_second_release() {
 }
 
 #[test]
+fn servers_that_yield_to_no_rival_both_govern_after_a_partition() {
+    verify::planted::set(Some(verify::planted::Fault::NobodyYields));
+    assert_breaks("Partitions", Rule::OneHistory, "govern a minute after a partition");
+}
+
+#[test]
 fn a_page_that_is_not_signed_for_brings_purged_text_back() {
     verify::planted::set(Some(verify::planted::Fault::PagesUnsigned));
     assert_breaks("RestorePurgedText", Rule::Withheld, "");

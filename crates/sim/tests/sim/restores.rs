@@ -2,6 +2,12 @@
 
 use guildhall_sim::{Coverage, sweep};
 
+fn assert_struck_in<const N: usize>(coverage: &Coverage, steps: [&str; N]) {
+    for step in steps {
+        assert!(coverage.contains_key(&format!("a fault in the middle of {step}")), "{step}");
+    }
+}
+
 #[test]
 fn no_position_is_used_twice_and_nothing_is_lost_unsaid() {
     let mut coverage = Coverage::new();
@@ -27,6 +33,7 @@ fn a_group_goes_from_standby_to_standby_with_no_position_used_twice() {
     {
         assert!(coverage.contains_key(&format!("standby: {name}")), "{name}");
     }
+    assert_struck_in(&coverage, ["an appointment", "a rescue"]);
 }
 
 #[test]
@@ -39,4 +46,5 @@ fn one_server_governs_after_a_partition_in_which_the_owner_has_acted_on_both_sid
     for name in ["partition: branches: 2", "partition: the stopped branch is kept", "repeated"] {
         assert!(coverage.contains_key(name), "{name}");
     }
+    assert_struck_in(&coverage, ["an order", "a rescue", "a settlement"]);
 }
