@@ -129,6 +129,15 @@ export interface Server {
   fronts: Replica[];
 }
 
+export const configOf = ({ directory }: Server): string[] => ["--config", join(directory, "guildhall.toml")];
+
+/** For a server at which one key stands for a crowd, and must reach the limits that lie behind a member's quotas. */
+export function liftQuotas(directory: string): void {
+  const config = join(directory, "guildhall.toml");
+  const quotas = "[quotas]\nmember_mib_per_hour = 1000000000\nmember_circles = 1000000000";
+  writeFileSync(config, readFileSync(config, "utf8").replace("# [quotas]", quotas));
+}
+
 /** Kills all of the replicas at once, and starts them again. */
 export async function restartAll(replicas: readonly Replica[], meanwhile: () => unknown): Promise<void> {
   await Promise.all(replicas.map((replica) => replica.stop()));
@@ -155,9 +164,7 @@ export async function startServer(
   // `server init` takes only consecutive ports for the operator.
   const [config, unused] = [join(directory, "guildhall.toml"), [...operatorPorts]];
   const operator = () => `operator = "127.0.0.1:${unused.shift()}"`;
-  // One key stands for a crowd here, and must reach the limits that lie behind a member's quotas.
-  const quotas = "[quotas]\nmember_mib_per_hour = 1000000000\nmember_circles = 1000000000";
-  const text = readFileSync(config, "utf8").replace("# [quotas]", quotas);
+  const text = readFileSync(config, "utf8");
   writeFileSync(
     config,
     text.replace(/^operator = .*/gm, operator).replace(/^address = "(.*):\d+"$/gm, '$&\nsource_ip = "$1"'),

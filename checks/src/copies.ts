@@ -4,7 +4,7 @@
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
-import { type Server, startServer } from "./cluster.js";
+import { liftQuotas, type Server, startServer } from "./cluster.js";
 import { Dice } from "./dice.js";
 import { FAULTS, handOff, nameStandby, wholeAsOf } from "./faults.js";
 import { harassFronts, startWithFronts } from "./fronts.js";
@@ -19,7 +19,10 @@ const trial = (setting: string, outcome: string) => note({ kind: "trial", story:
 const startHome = (name: string) =>
   fronts ? startWithFronts(root, name, "own users", note) : startServer(root, name, 1, note);
 
-let [source, target] = [await startServer(root, "ember", 3, note), await startServer(root, "frost", 3, note)];
+let [source, target] = [
+  await startServer(root, "ember", 3, note, liftQuotas),
+  await startServer(root, "frost", 3, note, liftQuotas),
+];
 const [hearth, nook] = [await startHome("hearth"), await startHome("nook")];
 const load = await startLoad("load.ts", {
   seed,

@@ -2,30 +2,17 @@
 
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
-import { type Replica, restartAll, type Server } from "./cluster.js";
+import { configOf, type Replica, restartAll, type Server } from "./cluster.js";
 import type { Dice } from "./dice.js";
 import { erase, FAULTS, nameStandby, type Owned, wholeAsOf } from "./faults.js";
 import { cut, hasOwnNetwork, ipsOf } from "./network.js";
-import { must, run } from "./program.js";
+import { must, repeated, run } from "./program.js";
 import { type Note, now } from "./record.js";
-
-const REPEAT_LIMIT_MS = 30_000;
 
 interface Backup {
   directory: string;
   /** It has all that was saved before. */
   start: number;
-}
-
-const configOf = ({ directory }: Server) => ["--config", join(directory, "guildhall.toml")];
-
-async function repeated(command: () => Promise<unknown>): Promise<unknown> {
-  for (const limit = now() + REPEAT_LIMIT_MS; now() < limit; await sleep(200)) {
-    try {
-      return await command();
-    } catch {}
-  }
-  return command();
 }
 
 /** A command must work at its first try, unless the network is being cut. */

@@ -1,4 +1,4 @@
-// For each rule, one change to a good record that the rule must notice.
+// For each rule, one or more changes to a good record, each of which the rule must notice.
 
 import { isInUse, type Model } from "./model.js";
 import { type Fact, only, SHORT_DIGITS } from "./record.js";
@@ -21,6 +21,8 @@ const fullPage = (facts: Fact[]) => some(only(facts, "page").find(({ slots }) =>
 const wideSnapshots = (facts: Fact[]) => only(facts, "snapshot").filter(({ streams }) => streams.length > 4);
 const liveMessage = (facts: Fact[]) =>
   some(some(only(facts, "history")[0]).slots.find(({ entry }) => entry?.deed.mark));
+const groupWide = (facts: Fact[]) => some(only(facts, "history").find(({ group, stream }) => group === stream));
+const contacts = (facts: Fact[]) => some(groupWide(facts).slots.find(({ entry }) => entry?.deed.kind === "Home"));
 const stranger = "00".repeat(32);
 
 function purgedMessage({ marks }: Model) {
@@ -50,7 +52,7 @@ function mistrial(facts: Fact[], setting: string, outcome = "served"): void {
   some(only(facts, "trial").find((trial) => trial.setting === setting)).outcome = outcome;
 }
 
-export const DOCTORS: Record<RuleName, Doctor> = {
+export const DOCTORS: Record<RuleName, Doctor | Doctor[]> = {
   nothingFalseIsAccepted(facts) {
     const { got } = some(only(facts, "ordeal").find(({ act, error }) => ["history", "tail"].includes(act) && !error));
     got.splice(1, 1);
@@ -197,10 +199,20 @@ export const DOCTORS: Record<RuleName, Doctor> = {
     const members = some(only(facts, "members").at(-1));
     members.users = members.users.slice(SHORT_DIGITS);
   },
-  circlesLeaveNoTrace(facts) {
-    const { slots } = some(only(facts, "history").find(({ group, stream }) => group === stream));
-    some(slots.at(-1)).entry = { author: stranger, salt: stranger, deed: { kind: "Removal" } };
-  },
+  circlesLeaveNoTrace: [
+    (facts) => {
+      some(groupWide(facts).slots.at(-1)).entry = { author: stranger, salt: stranger, deed: { kind: "Removal" } };
+    },
+    function repeatContacts(facts) {
+      const { slots } = groupWide(facts);
+      const { position } = contacts(facts);
+      for (const slot of [-1, 0, -1, 0].map((offset) => some(slots[position + offset])))
+        slots.push({ ...slot, position: slots.length });
+    },
+    function leaveContactsOut(facts) {
+      contacts(facts).entry = null;
+    },
+  ],
   handoffsAreOrderedAndNamed(facts) {
     for (const order of only(facts, "order")) order.code = 6;
   },
@@ -303,9 +315,20 @@ export const DOCTORS: Record<RuleName, Doctor> = {
   disksHoldOnlyLiveTexts(facts, model) {
     some(only(facts, "disk")[0]).marks.push(strippedText(model).text);
   },
-  hiddenLooksAbsent(facts, { streams }) {
-    some(only(facts, "refusedRead").find(({ stream }) => !streams.has(stream))).refusal = "NoSuchTarget";
-  },
+  hiddenLooksAbsent: [
+    (facts, { streams }) => {
+      some(only(facts, "refusedRead").find(({ stream }) => !streams.has(stream))).refusal = "NoSuchTarget";
+    },
+    function answerAnOfferFromAnEarlierStay(facts, { streams }) {
+      const { group, slots: wide } = groupWide(facts);
+      const [user, { joined }] = some([...some(streams.get(group)).at(wide.length - 1).roster].at(-1));
+      const { stream, slots } = some(only(facts, "history").findLast((it) => it.group === group));
+      const entry = { author: some(slots[0]?.entry).author, salt: null, deed: { kind: "Offer", user } };
+      slots.push({ ...some(slots[0]), position: slots.length, time: some(wide[joined]).time - 1, entry });
+      const deed = { kind: "Accept" };
+      facts.push({ kind: "write", user, start: 1e15, end: 1e15, stream, salt: null, deed, refusal: "WrongTurn" });
+    },
+  ],
   purgedIsNotSent(facts, model) {
     const { mark } = purgedMessage(model);
     facts.push({ kind: "wire", user: stranger, start: 1e15, end: 1e15, lane: "history", marks: [mark], circles: [] });
@@ -321,9 +344,29 @@ export const DOCTORS: Record<RuleName, Doctor> = {
     some(slots.find(({ tenure }) => tenure === 1)).tenure = 0;
   },
   backupsHoldWhatWasSaved(facts) {
-    const { stream, receipt } = some(only(facts, "write").find((write) => write.receipt));
-    const { slots } = some(only(facts, "history").find((history) => history.stream === stream));
-    slots.splice(some(receipt).position, 1);
+    const isSafe = (write: Fact<"write">) =>
+      only(facts, "loss").every(({ start, end }) => write.end < start || end < write.start);
+    const { stream, receipt } = some(only(facts, "write").find((write) => write.receipt && isSafe(write)));
+    const history = some(only(facts, "history").find((it) => it.stream === stream));
+    history.slots = history.slots.filter(({ id }) => id !== receipt?.id);
+  },
+  oneServerGovernsOnceTheyMeet(facts) {
+    // A run in which no group was governed twice has shown nothing.
+    some(only(facts, "governors").find(({ servers }) => servers.length > 1)).when = "joined";
+  },
+  theChosenServerGoesOn(facts) {
+    some(only(facts, "settlement")[0]).server = "another";
+  },
+  theChosenBranchLosesNothing(facts) {
+    // As if the other side had been kept.
+    for (const settlement of only(facts, "settlement"))
+      settlement.users = only(facts, "lastReader").map(({ user }) => user);
+  },
+  positionsRiseAtASettlement(facts) {
+    some(only(facts, "write").find(({ receipt }) => receipt)?.receipt).position = 2 ** 62;
+  },
+  eachStepOfADisputeWorks(facts) {
+    some(only(facts, "trial").at(-1)).outcome = "its owner must settle a rival branch";
   },
   heldGroupsGiveNoReceipt(facts) {
     const { end, reopening } = some(only(facts, "loss")[0]);
@@ -342,6 +385,16 @@ export const DOCTORS: Record<RuleName, Doctor> = {
   },
   repeatsBringEachMessageBackOnce(facts) {
     some(only(facts, "history")[0]).slots.push({ ...liveMessage(facts), position: 2 ** 50 });
+  },
+  unseenSurvivorsLandOnce(facts) {
+    some(only(facts, "survivor")[0]).landed = 1;
+  },
+  lossesOpenNothing(facts) {
+    const [{ user }, { deed }] = [
+      some(only(facts, "latecomer")[0]),
+      some(only(facts, "write").find((it) => it.deed.mark)),
+    ];
+    some(only(facts, "wire").findLast((wire) => wire.user === user)).marks.push(some(deed.mark));
   },
   readersEndWithTheHistory(facts) {
     drop(facts, only(facts, "dropped"));

@@ -16,7 +16,7 @@ import {
   Unreachable,
 } from "guildhall";
 import { PinnedTransport } from "guildhall/node";
-import { restartAll, startServer } from "./cluster.js";
+import { liftQuotas, restartAll, startServer } from "./cluster.js";
 import { bodiesOf, frameOf, Request, versioned } from "./dishonest/wire.js";
 import { backUp, rollBackAll } from "./faults.js";
 import { Founder, QuickKey } from "./founder.js";
@@ -40,7 +40,7 @@ const UNREAD_SNAPSHOTS = 8;
 
 const { root, record } = JSON.parse(process.argv[2] ?? "");
 const note = recorder(record);
-const { hint, replicas } = await startServer(root, "edge", 3, note);
+const { hint, replicas } = await startServer(root, "edge", 3, note, liftQuotas);
 const found = (name: string) => Founder.found(join(root, `owner-${name}`), hint);
 const addresses = parseHint(hint).addresses;
 

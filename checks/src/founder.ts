@@ -10,7 +10,9 @@ import {
   formatLink,
   type Group,
   hash,
+  Keyring,
   OutcomeUnknown,
+  Phrase,
   parseHint,
   parseLink,
   type Receipt,
@@ -73,7 +75,19 @@ export class Founder {
     return new Founder(this.profile, formatLink({ ...parseLink(this.link), hints: [parseHint(server)] }));
   }
 
-  seenBy(key: SecretKey, transport: Transport = new PinnedTransport()): Group {
+  /** With the phrase, whose recovery key signs the owner's orders. */
+  get keyring(): Keyring {
+    const { contents } = JSON.parse(readFileSync(join(this.profile, "keys.json"), "utf8"));
+    return Keyring.restore(Phrase.parse(contents.unsaved_phrase), null);
+  }
+
+  /** The first key, until the chain has moved to the recovery key. */
+  async chainKey(): Promise<SecretKey> {
+    const { provisions } = await this.carrier.locate();
+    return provisions.owner_key === this.key.public ? this.key : (this.keyring.phrase as Phrase).recovery();
+  }
+
+  seenBy(key: SecretKey | Keyring, transport: Transport = new PinnedTransport()): Group {
     return new Client({ key, transport }).group(this.id, parseLink(this.link).hints);
   }
 

@@ -28,13 +28,15 @@ export async function startWithFronts(
   name: string,
   way: "balancer" | "listed" | "own users",
   note: Note,
+  prepare?: (directory: string) => void,
 ): Promise<Server> {
   const reserve = () => Promise.all([0, 1, 2].map(() => reservePort()));
   const [ports, operatorPorts, shared] = [await reserve(), await reserve(), await reservePort()];
   const addresses = ports.map((port) => (way === "balancer" ? `127.0.0.1:${shared}` : `${ipOf(port)}:${port}`));
   const config = join(root, name, "guildhall.toml");
   const edit = (change: (text: string) => string) => writeFileSync(config, change(readFileSync(config, "utf8")));
-  const server = await startServer(root, name, 3, note, () => {
+  const server = await startServer(root, name, 3, note, (directory) => {
+    prepare?.(directory);
     if (way !== "own users") edit((text) => `public_addresses = ${JSON.stringify(addresses)}\n${text}`);
   });
   if (way === "balancer") balance(shared, ports);

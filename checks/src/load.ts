@@ -14,7 +14,7 @@ import { noteEveryLie } from "./observe.js";
 import { must } from "./program.js";
 import { type Note, now, recorder } from "./record.js";
 import { shellUser } from "./shell-user.js";
-import { message, TIME_LIMIT_MS, User, type World } from "./user.js";
+import { message, newMark, TIME_LIMIT_MS, User, type World } from "./user.js";
 
 export interface Orders {
   seed: string;
@@ -67,6 +67,9 @@ const note = recorder(orders.record);
 if (!orders.dishonest) noteEveryLie(note);
 const { world, key, scarceLink } = await found(orders, note);
 const owner = new User(world, { key });
+// So every run has a text that was replaced below the members' floors.
+for (const value of [newMark(), newMark()])
+  await owner.write(world.group, { kind: "Set", value: { kind: "Topic", value } });
 const lasting = [world.group, ...world.circles.toSpliced(2, 1)];
 async function writeLarge(count: number, dice: Dice): Promise<void> {
   const sign = () => owner.group.sign(dice.pick(lasting), message(LARGE_BYTES));

@@ -3,7 +3,7 @@
 
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
-import { SecretKey } from "guildhall";
+import { Refused, SecretKey } from "guildhall";
 import { startServer } from "./cluster.js";
 import { Dice } from "./dice.js";
 import { Disasters } from "./disasters.js";
@@ -18,6 +18,8 @@ import { message, newMark, User, type World } from "./user.js";
 
 /** For every tail to find its way back. */
 const SETTLE_MS = 15_000;
+/** Longer than an entry gets its first receipt again. */
+const RETRY_MS = 150_000;
 
 const { root, record, seed, seconds, fronts, byRescue } = JSON.parse(process.argv[2] ?? "");
 const [note, dice] = [recorder(record), new Dice(seed)];
@@ -42,6 +44,20 @@ for (const home of [hearth.hint, hearth.hint, ember.hint, undefined, undefined])
 }
 const shell = await shellUser(world, join(root, "shell"), hearth.hint);
 
+// These two cannot see that their last commits survive, and are asked to repeat them once no retry can tell.
+const [kicked, leaver] = [new User(world), new User(world)];
+for (const user of [kicked, leaver]) await user.join(world.link).then(() => user.hangUp());
+await founder.commit([founder.sign({ kind: "Kick", user: kicked.id })]);
+await leaver.group.leave(await leaver.group.createCircle("left"));
+const unseenSince = now();
+
+// A loss renumbers positions, and must move no floor.
+await members[0]?.write(world.group, message());
+const latecomer = new User(world, { home: hearth.hint });
+await latecomer.client.register("latecomer");
+note({ kind: "latecomer", user: latecomer.id, group: world.group, start: now() });
+await latecomer.join(world.link);
+
 let running = true;
 const lives = members.map(async (member, at) => {
   const own = new Dice(`${seed} ${at}`);
@@ -54,6 +70,10 @@ const lives = members.map(async (member, at) => {
   for (; running; await own.pause(200)) await member.attempt(own.weighted(habits));
 });
 lives.push(
+  (async (own: Dice) => {
+    const pry = () => (own.below(3) === 0 ? latecomer.resume() : latecomer.page(own.pick(streams), 0, 64));
+    for (; running; await own.pause(1000)) await latecomer.attempt(pry);
+  })(new Dice(`${seed} latecomer`)),
   (async (own: Dice) => {
     for (; running; await own.pause(200))
       await (own.below(8) === 0 ? shell.repeatLost() : shell.send(own.below(3) === 0));
@@ -79,6 +99,14 @@ for (const member of members) {
   member.noteLastReader();
 }
 await shell.repeatLost();
+await sleep(Math.max(unseenSince + RETRY_MS - now(), 0));
+for (const [setting, { group }] of Object.entries({ "a join": kicked, "a circle": leaver })) {
+  const unlessRefused = (error: unknown) => (error instanceof Refused ? null : Promise.reject(error));
+  await group.snapshot().catch(unlessRefused);
+  const listed = group.lost();
+  const receipts = await Promise.all(listed.map((lost) => group.repeat(lost).catch(unlessRefused)));
+  note({ kind: "survivor", setting, listed: listed.length, landed: receipts.filter((it) => it).length });
+}
 await sleep(2000);
 await readEverything(world, new User(world, { key: founder.key }), founder.profile);
 process.exit(0);

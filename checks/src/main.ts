@@ -6,7 +6,7 @@ import { basename, join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
 import { parseHint } from "guildhall";
-import { startServer } from "./cluster.js";
+import { liftQuotas, startServer } from "./cluster.js";
 import { Dice } from "./dice.js";
 import { STORIES, siege, tellStories } from "./dishonest/all.js";
 import { Saboteur } from "./faults.js";
@@ -24,8 +24,10 @@ const ERASURE_MS = 52_000;
 
 async function exercise(root: string, record: string, seed: string, seconds: number): Promise<void> {
   const note = recorder(record);
-  const ember = await (fronts ? startWithFronts(root, "ember", "listed", note) : startServer(root, "ember", 3, note));
-  const frost = await startServer(root, "frost", 3, note);
+  const ember = await (fronts
+    ? startWithFronts(root, "ember", "listed", note, liftQuotas)
+    : startServer(root, "ember", 3, note, liftQuotas));
+  const frost = await startServer(root, "frost", 3, note, liftQuotas);
   const hearth = await (fronts
     ? startWithFronts(root, "hearth", "balancer", note)
     : startServer(root, "hearth", 1, note));
@@ -70,12 +72,13 @@ const PARTS = [
   "copies",
   "losses",
   "rescues",
+  "partitions",
   "standbys",
   "replays",
   "aftermaths",
   ...OF_APPS,
 ];
-const TAKE_CUTS = ["faults", "losses", "rescues", ...OF_APPS];
+const TAKE_CUTS = ["faults", "losses", "rescues", "partitions", ...OF_APPS];
 
 const { values, positionals } = parseArgs({
   allowPositionals: true,
@@ -98,7 +101,14 @@ const unknown = [
 ];
 if (unknown.length > 0)
   throw new RangeError(`${unknown} is no part (${PARTS.join(", ")}) or story (${Object.keys(STORIES).join(", ")})`);
-const parts = older ? ["upgrade"] : positionals.length > 0 ? positionals : values.cuts ? TAKE_CUTS : PARTS;
+const parts = older
+  ? ["upgrade"]
+  : positionals.length > 0
+    ? positionals
+    : values.cuts
+      ? TAKE_CUTS
+      : PARTS.filter((it) => it !== "partitions");
+if (parts.includes("partitions") && !values.cuts) throw new RangeError("partitions needs --cuts");
 if (values.cuts && !parts.every((part) => TAKE_CUTS.includes(part)))
   throw new RangeError(`only ${TAKE_CUTS.join(", ")} take --cuts`);
 if (values.cuts && !hasOwnNetwork) await rerunInOwnNetwork();
@@ -111,6 +121,7 @@ const PLANS: Record<string, (root: string, record: string) => Promise<void>> = {
   losses: (root, record) => start("losses.ts", { root, record, seed, seconds, fronts }).ended,
   copies: (root, record) => start("copies.ts", { root, record, seed, seconds, fronts }).ended,
   rescues: (root, record) => start("losses.ts", { root, record, seed, seconds, fronts, byRescue: true }).ended,
+  partitions: (root, record) => start("partitions.ts", { root, record, seed, seconds }).ended,
   standbys: (root, record) => start("standbys.ts", { root, record }).ended,
   replays: (root, record) => start("replays.ts", { root, record }).ended,
   aftermaths: (root, record) => start("aftermaths.ts", { root, record, seed, seconds }).ended,

@@ -6,6 +6,10 @@ export interface State {
   roster: Map<string, Row>;
   bans: Set<string>;
   invites: Map<string, number>;
+  /** By their holders: those that are not used or declined, and whose makers have had the right to invite ever since. */
+  offers: Map<string, { maker: string; time: number }>;
+  /** The home that each member names. */
+  homes: Map<string, string | null>;
   turns: Map<string, number>;
   /** Where each text that is in use was set: the topic, and each member's name under their key. */
   namings: Map<string, number>;
@@ -18,6 +22,8 @@ const EMPTY: State = {
   roster: new Map(),
   bans: new Set(),
   invites: new Map(),
+  offers: new Map(),
+  homes: new Map(),
   turns: new Map(),
   namings: new Map(),
   topic: "",
@@ -74,7 +80,7 @@ function refusalAtAnyTurn(
 }
 
 /** `sent` is the entry's deed from before any of its texts was stripped. */
-function fold(before: State, { position, entry }: Slot, sent?: Deed): State {
+function fold(before: State, { position, time, entry }: Slot, sent?: Deed): State {
   if (!entry || entry.deed.kind === "Message") return before;
   const state = structuredClone(before);
   const { kind, user = entry.author, invite = "", uses, role = "", full, topic, name, retentionS } = sent ?? entry.deed;
@@ -94,6 +100,12 @@ function fold(before: State, { position, entry }: Slot, sent?: Deed): State {
   if (kind === "Join") state.invites.set(invite, (state.invites.get(invite) ?? 0) - 1);
   const row = state.roster.get(user);
   if (kind === "SetRole" && row) row.role = role;
+  if (kind === "Offer") state.offers.set(user, { maker: entry.author, time });
+  if (["Join", "Accept", "Decline", "Ban"].includes(kind)) state.offers.delete(user);
+  for (const [holder, { maker }] of state.offers)
+    if ((state.roster.get(maker)?.role ?? "Member") === "Member") state.offers.delete(holder);
+  if (entry.deed.home !== undefined) state.homes.set(user, entry.deed.home);
+  if (!row) state.homes.delete(user);
   if (PROFILES.includes(kind) || before.roster.has(user) !== state.roster.has(user))
     state.turns.set(user, (state.turns.get(user) ?? 0) + 1);
   if (topic !== undefined) state.namings.set("topic", position);

@@ -5,6 +5,7 @@ import { randomBytes } from "node:crypto";
 import { once } from "node:events";
 import { readlinkSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
+import type { Transport } from "guildhall";
 import type { Replica, Server } from "./cluster.js";
 import type { Dice } from "./dice.js";
 import { owned } from "./program.js";
@@ -49,6 +50,21 @@ export async function cut(these: string[], those: string[], way: keyof typeof WA
   const [table, rules] = [`cut${randomBytes(4).toString("hex")}`, WAYS[way](match(these, those), match(those, these))];
   nft(`table ip ${table} { chain input { type filter hook input priority 0; ${rules.join("; ")}; }; }`);
   await meanwhile().finally(() => nft(`delete table ip ${table}`));
+}
+
+/** Puts a client on one side of a cut, which its address cannot, since all clients share that. */
+export function confined(inner: Transport, reaches: (server: string) => boolean): Transport {
+  return {
+    addresses: (server) => inner.addresses(server),
+    async *call(call) {
+      const cutOff = new Error("no route to the server");
+      if (!reaches(call.server)) throw cutOff;
+      for await (const chunk of inner.call(call)) {
+        if (!reaches(call.server)) throw cutOff;
+        yield chunk;
+      }
+    },
+  };
 }
 
 /** One cut after another, beside whatever else befalls the servers. */

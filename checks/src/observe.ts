@@ -1,5 +1,6 @@
 // Turns what the TypeScript client hands over, and the bytes that it receives, into facts.
 
+import { inspect } from "node:util";
 import {
   type Addressed,
   type Commit,
@@ -41,7 +42,12 @@ function deedOfContent(content: Content): Deed {
     case "Standby":
       return content.value ? { kind, server: content.value.server } : { kind };
     case "Home":
-      return { kind, server: content.home, hasCard: content.contacts.some((it) => it.kind === "Card") };
+      return {
+        kind,
+        server: content.home,
+        hasCard: content.contacts.some((it) => it.kind === "Card"),
+        contacts: inspect(content.contacts, { depth: null }),
+      };
     case "Certify":
     case "CertifyAtHome":
       return { kind: "Certify", user: content.user, keyNumber: content.certificate.number };

@@ -2,6 +2,8 @@
 
 import { type ChildProcess, execFile } from "node:child_process";
 import { resolve } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { now } from "./record.js";
 
 /** The build that servers and commands are started from. */
 export let program = "";
@@ -43,6 +45,20 @@ export function run(...words: string[]): Promise<Outcome> {
 
 export async function must(...words: string[]): Promise<string> {
   const { code, output, errors } = await run(...words);
-  if (code !== 0) throw new Error(`guildhall ${words.join(" ")} exited with ${code}: ${errors}`);
+  if (code !== 0) throw new Error(`guildhall ${words.join(" ")} exited with ${code}: ${errors}`, { cause: code });
   return output;
+}
+
+/** Wrong usage, a lie and a panic, which no fault excuses. */
+const FINAL_CODES: unknown[] = [2, 5, 101];
+
+export async function repeated(command: () => Promise<unknown>, limitMs = 30_000): Promise<unknown> {
+  for (const limit = now() + limitMs; now() < limit; await sleep(200)) {
+    try {
+      return await command();
+    } catch (error) {
+      if (error instanceof Error && FINAL_CODES.includes(error.cause)) throw error;
+    }
+  }
+  return command();
 }

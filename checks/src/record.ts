@@ -12,6 +12,8 @@ export interface Deed {
   server?: string;
   /** Whether those contacts have the home's own card, and not only a client's word. */
   hasCard?: boolean;
+  /** Equal contacts give equal text. */
+  contacts?: string;
   /** The home that the author names from here on. */
   home?: string | null;
   role?: string;
@@ -105,6 +107,7 @@ interface EdgeKinds {
       | "switch"
       | "copies"
       | "standbys"
+      | "partitions"
       | "habits"
       | "rebuilt"
       | "rival"
@@ -159,8 +162,16 @@ interface DishonestKinds {
 interface LossKinds {
   /** The last backup began at `start`, and every replica was gone by `end`. They were held until `reopening`. */
   loss: Span & { reopening: number };
+  /** The servers that gave a receipt: while the sites were parted, a minute later, or a minute after the settlement. */
+  governors: { setting: string; when: "parted" | "joined" | "settled"; servers: string[] };
+  /** The owner kept the branch of `server`, on whose side `users` were while the sites were `parted`. */
+  settlement: Span & { setting: string; group: string; server: string; parted: Span; users: string[] };
   /** One of a user's own commits that their client listed as lost. */
   listed: { user: string; stream: string; position: number };
+  /** A user who joined after `start`, and is in no circle. */
+  latecomer: { user: string; group: string; start: number };
+  /** What a user's client listed and repeated of commits that had survived where they could no longer read. */
+  survivor: { setting: string; listed: number; landed: number };
   /** A session told its reader to drop what it had delivered from `first` up to `last`, exclusive. */
   dropped: { reader: string; stream: string; first: number; last: number };
 }

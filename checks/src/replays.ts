@@ -1,7 +1,6 @@
 // Members write through outboxes and under replaced keys, at the default quotas, while settings are set and undone. What
 // is due must expire, and every reader and replay must take the history. Each habit has a group of its own.
 
-import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Client, type Content, type Group, parseHint, SecretKey } from "guildhall";
@@ -26,11 +25,7 @@ const { root, record } = JSON.parse(process.argv[2] ?? "");
 const note = recorder(record);
 noteEveryLie(note);
 
-function keepDefaultQuotas(directory: string): void {
-  const config = join(directory, "guildhall.toml");
-  writeFileSync(config, readFileSync(config, "utf8").replace(/^member_(mib_per_hour|circles) = .*/gm, ""));
-}
-const start = (name: string) => startServer(root, name, 3, note, keepDefaultQuotas);
+const start = (name: string) => startServer(root, name, 3, note);
 const [ember, frost, tower] = [await start("ember"), await start("frost"), await start("tower")];
 const order = ({ directory }: Server, ...words: string[]) =>
   must(...words, "--config", join(directory, "guildhall.toml"));

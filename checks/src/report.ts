@@ -10,14 +10,17 @@ function tally(words: readonly string[]): string {
 }
 
 function verdictOnceDoctored(name: RuleName, model: Model): string {
-  const facts = structuredClone(model.facts) as Fact[];
-  try {
-    DOCTORS[name](facts, model);
-  } catch (error) {
-    if (error instanceof NoCase) return "UNTRIED: the run had no case to doctor";
-    throw error;
+  for (const doctor of [DOCTORS[name]].flat()) {
+    const facts = structuredClone(model.facts) as Fact[];
+    try {
+      doctor(facts, model);
+    } catch (error) {
+      if (error instanceof NoCase) return "UNTRIED: the run had no case to doctor";
+      throw error;
+    }
+    if (judge(name, new Model(facts)).failures.length === 0) return "MISSED its doctored record";
   }
-  return judge(name, new Model(facts)).failures.length > 0 ? "ok" : "MISSED its doctored record";
+  return "ok";
 }
 
 /** Prints what happened and each rule's verdict. A rule passes only if it also fails on its doctored record. */

@@ -5,7 +5,7 @@ import type { Rule } from "./model.js";
 import { type Fact, only, type Place } from "./record.js";
 
 /** Each receipt, and whether the final history has its commit. */
-function receipts(facts: readonly Fact[]) {
+export function receipts(facts: readonly Fact[]) {
   const kept = new Set(only(facts, "history").flatMap(({ slots }) => slots.map(({ id, position }) => id + position)));
   return only(facts, "write").flatMap(({ receipt, ...write }) =>
     receipt ? [{ ...write, ...receipt, isKept: kept.has(receipt.id + receipt.position) }] : [],
@@ -45,6 +45,17 @@ export const LOSS_RULES = {
       counts.set(entry?.deed.mark, (counts.get(entry?.deed.mark) ?? 0) + 1);
     for (const write of only(facts, "write"))
       if (write.deed.mark) expect((counts.get(write.deed.mark) ?? (write.receipt ? 0 : 1)) === 1, write);
+  },
+  unseenSurvivorsLandOnce({ facts }, expect) {
+    for (const fact of only(facts, "survivor")) expect(fact.landed === 0, fact);
+  },
+  lossesOpenNothing({ facts, firstSent }, expect) {
+    for (const { user, group, start } of only(facts, "latecomer")) {
+      const isDue = (write?: Fact<"write">) => !write || (write.stream === group && write.end > start);
+      for (const wire of only(facts, "wire"))
+        if (wire.user === user)
+          expect(wire.circles.length === 0 && wire.marks.every((mark) => isDue(firstSent.get(mark))), wire);
+    }
   },
   /** A reader that appends what is delivered, and drops only what it is told to. */
   readersEndWithTheHistory({ facts }, expect) {

@@ -20,6 +20,7 @@ import { COPY_RULES, EDGE_RULES, SWITCH_RULES, UPGRADE_RULES } from "./rules-edg
 import { LARGE_RULES } from "./rules-large.js";
 import { LIGHT_RULES } from "./rules-light.js";
 import { LOSS_RULES } from "./rules-losses.js";
+import { PARTITION_RULES } from "./rules-partitions.js";
 import { REPLAY_RULES } from "./rules-replays.js";
 import { OPENING_RULES, TAIL_RULES } from "./rules-sessions.js";
 import { STANDBY_RULES } from "./rules-standbys.js";
@@ -57,15 +58,36 @@ function lastOffered(stream: Stream | undefined, user: string, before: number): 
   return offer && stream?.notBefore[offer.position];
 }
 
-/** No home moves here. So its contacts come with an entry that names it, or once more when its card replaces a hint. */
-function areContactsDue(slots: readonly Slot[], position: number): boolean {
-  const [deed, ...earlier] = slots
+/** Whether the author's offer may have been live during the request. It must be no older than their stay in the group. */
+function mayHoldOffer(streams: Model["streams"], write: Fact<"write">): boolean {
+  const circle = streams.get(write.stream);
+  const group = streams.get(circle?.history.group ?? "");
+  if (!circle || !group) return false;
+  const offers = circle.during(write).flatMap(({ offers }) => offers.get(write.user) ?? []);
+  const joins = group
+    .during(write)
+    .flatMap(({ roster }) => group.history.slots[roster.get(write.user)?.joined ?? -1] ?? []);
+  return offers.some((offer) => joins.some((join) => join.time <= offer.time));
+}
+
+function isNamedIn({ homes }: State, home: string | undefined): boolean {
+  return [...homes.values()].some((it) => it === home);
+}
+
+/**
+ * No home moves here. So its contacts come with an entry that names it, if they are news to the group-wide stream, or
+ * once more when its card replaces a hint.
+ */
+function areContactsDue(stream: Stream, position: number): boolean {
+  const [deed, ...earlier] = stream.history.slots
     .slice(0, position + 1)
     .map(({ entry }) => entry?.deed)
     .reverse();
-  if (deed?.kind !== "Home") return false;
+  if (deed?.kind !== "Home" || !isNamedIn(stream.at(position), deed.server)) return false;
   const last = earlier.find((it) => it?.kind === "Home" && it.server === deed.server);
-  return earlier[0]?.home === deed.server || (deed.hasCard === true && last?.hasCard === false);
+  if (deed.hasCard === true && last?.hasCard === false) return true;
+  const isNews = deed.contacts !== last?.contacts || !isNamedIn(stream.at(position - 2), deed.server);
+  return earlier[0]?.home === deed.server && isNews;
 }
 
 const saved = {
@@ -288,10 +310,10 @@ const secret = {
       const stream = streams.get(fact.stream);
       if (stream && !stream.isCircle) continue;
       const hidden = !stream?.during({ ...fact, start: 0 }).some(({ roster }) => roster.has(fact.user));
-      // An offer shows its holder the circle, and their turn in it.
+      // Only a live offer shows its holder the circle, and their turn in it.
       if (fact.kind === "write" && fact.deed.kind === "Accept" && fact.refusal === "WrongTurn")
-        if (stream?.during(fact).some(({ invites }) => invites.has(fact.user))) continue;
-      if (hidden && (fact.refusal || "receipt" in fact))
+        expect(mayHoldOffer(streams, fact), fact);
+      else if (hidden && (fact.refusal || "receipt" in fact))
         expect(
           fact.refusal === outsidersRefusal(fact) || (fact.refusal === "NotMember" && mayBeStranger(streams, fact)),
           fact,
@@ -319,15 +341,19 @@ const secret = {
     const named = only(facts, "standby");
     // The command line and the join call send these, and their salts are not noted.
     const unnoted = ["Create", "Invite", "Join"];
-    for (const { history, isCircle } of streams.values()) {
+    for (const stream of streams.values()) {
+      const { history, isCircle } = stream;
       for (const { entry, position } of isCircle ? [] : history.slots) {
         if (!entry || ["Seal", "HandoffAborted"].includes(entry.deed.kind)) continue;
         const sent = firstSent.get(entryName(entry));
         const isNamed = ({ group, server }: Fact<"standby">) =>
           entry.deed.kind === "Standby" && group === history.group && server === entry.deed.server;
-        const hasCause =
-          unnoted.includes(entry.deed.kind) || areContactsDue(history.slots, position) || named.some(isNamed);
+        const hasCause = unnoted.includes(entry.deed.kind) || areContactsDue(stream, position) || named.some(isNamed);
         expect(sent ? sent.stream === history.stream : hasCause, { position, entry });
+        // Nor may a circle be why a home's contacts are left out.
+        const [{ home }, next] = [entry.deed, history.slots[position + 1]?.entry?.deed];
+        if (home && !isNamedIn(stream.at(position - 1), home))
+          expect(next?.kind === "Home" && next.server === home, { position, entry, next });
       }
     }
   },
@@ -413,6 +439,7 @@ export const RULES = {
   ...COPY_RULES,
   ...LIGHT_RULES,
   ...LOSS_RULES,
+  ...PARTITION_RULES,
   ...APP_RULES,
   ...STANDBY_RULES,
   ...REPLAY_RULES,
@@ -456,6 +483,15 @@ export const RULES_OF: Record<string, RuleName[]> = {
   ),
   rescues: [...names(LOSS_RULES), "noLiesOrCrashes"],
   losses: [...names(LOSS_RULES), "noLiesOrCrashes"],
+  // Both sides give receipts, and a settlement brings back what was listed as lost.
+  partitions: [
+    ...names(PARTITION_RULES),
+    "backupsHoldWhatWasSaved",
+    "positionsAreUsedOnce",
+    "repeatsBringEachMessageBackOnce",
+    "readersEndWithTheHistory",
+    "noLiesOrCrashes",
+  ],
   apps: OF_APPS,
   "restored-apps": [...OF_APPS, "heldGroupsGiveNoReceipt"],
   "rescued-apps": [...OF_APPS, "heldGroupsGiveNoReceipt"],

@@ -5,7 +5,7 @@ import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Group, parseHint, parseLink, Refused } from "guildhall";
 import { admit } from "./apps/users.js";
-import { restartAll, type Server, startServer } from "./cluster.js";
+import { liftQuotas, restartAll, type Server, startServer } from "./cluster.js";
 import { backUp, erase, handOff, nameStandby, rollBackAll, wholeAsOf } from "./faults.js";
 import { Founder } from "./founder.js";
 import { noteEveryLie, slotOf } from "./observe.js";
@@ -23,7 +23,7 @@ const HEAVY = 320;
 const { root, record } = JSON.parse(process.argv[2] ?? "");
 const note = recorder(record);
 noteEveryLie(note);
-const start = (name: string) => startServer(root, name, 3, note);
+const start = (name: string) => startServer(root, name, 3, note, liftQuotas);
 const [ember, tower, hearth] = [await start("ember"), await start("tower"), await startServer(root, "hearth", 1, note)];
 const [away, restored, rolledBack] = [await start("away"), await start("restored"), await start("rolled-back")];
 

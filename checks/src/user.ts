@@ -19,6 +19,7 @@ import {
   type TailMode,
   Unreachable,
 } from "guildhall";
+import { confined } from "./network.js";
 import { deedOf, rowOf, slotOf, tapped, valuesOf } from "./observe.js";
 import { type Asked, type Note, now, type Row } from "./record.js";
 
@@ -62,6 +63,7 @@ interface Traits {
   replica?: number;
   spotCheckAfterMs?: number;
   mode?: "Full" | "Messages";
+  reaches?: (server: string) => boolean;
 }
 
 export class User {
@@ -76,14 +78,14 @@ export class User {
 
   constructor(
     private readonly world: World,
-    { key = new SecretKey(), home, replica, spotCheckAfterMs = 60_000, mode = "Full" }: Traits = {},
+    { key = new SecretKey(), home, replica, spotCheckAfterMs = 60_000, mode = "Full", reaches }: Traits = {},
   ) {
     this.view = { screen: SCREEN, mode };
     this.id = key.public;
     const transport = tapped(this.id, world.circles, world.note, replica);
     this.client = new Client({
       key,
-      transport,
+      transport: reaches ? confined(transport, reaches) : transport,
       timeLimitMs: TIME_LIMIT_MS,
       spotCheckAfterMs,
       ...(home ? { home: parseHint(home) } : {}),
@@ -124,9 +126,10 @@ export class User {
 
   /** Repeats all that the client lists as lost. */
   async repeatLost(isSettled = false): Promise<void> {
-    await this.group.snapshot();
-    // A further loss may be heard of during the snapshot. What is uncertain waits for the next.
-    for (const lost of this.group.lost().filter(({ isCertain }) => isCertain || isSettled)) {
+    const { statement } = await this.group.snapshot();
+    // Only a loss that was heard of since that was signed leaves anything uncertain, which waits for the next.
+    const isCurrent = statement.value.tenure === this.group.chain?.current.number;
+    for (const lost of this.group.lost().filter(({ isCertain }) => isCertain || isCurrent || isSettled)) {
       const [{ stream, entry }, start] = [lost.addressed, now()];
       this.world.note({ kind: "listed", user: this.id, stream, position: Number(lost.position) });
       const result = await this.group.repeat(lost);

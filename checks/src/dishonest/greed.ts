@@ -4,7 +4,7 @@ import { randomBytes } from "node:crypto";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Addressed, type Content, parseHint, SecretKey } from "guildhall";
-import { restartAll, startServer } from "../cluster.js";
+import { liftQuotas, restartAll, startServer } from "../cluster.js";
 import { Founder, QuickKey } from "../founder.js";
 import { now } from "../record.js";
 import { message } from "../user.js";
@@ -25,7 +25,7 @@ const randomId = () => randomBytes(32).toString("hex");
 const times = <T>(length: number, make: () => T) => Array.from({ length }, make);
 
 export async function greed({ root, note }: Stage): Promise<void> {
-  const { hint, replicas } = await startServer(root, "commons", 3, note);
+  const { hint, replicas } = await startServer(root, "commons", 3, note, liftQuotas);
   const found = (name: string) => Founder.found(join(root, `owner-greed-${name}`), hint);
   const [founder, bystanders] = [
     await found("hall"),

@@ -253,7 +253,7 @@ async function orders({ root, den, dice, note }: Stage): Promise<void> {
   const sign = async (founder: Founder, attempt: bigint | null) => {
     const { key, id: group } = founder;
     const previous = hash.record((await founder.seenBy(key).locate()).records.at(-1) as never);
-    const order = key.signed(hash.order, {
+    const order = (await founder.chainKey()).signed(hash.order, {
       version: 1,
       group,
       previous,

@@ -4,7 +4,7 @@ import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Client, formatLink, type Group, hash, parseHint, parseLink, type SecretKey } from "guildhall";
 import { PinnedTransport } from "guildhall/node";
-import { type Replica, restartAll, startServer } from "../cluster.js";
+import { type Replica, restartAll, type Server, startServer } from "../cluster.js";
 import { backUp, rollBackAll } from "../faults.js";
 import { Founder } from "../founder.js";
 import { must } from "../program.js";
@@ -38,8 +38,12 @@ async function setUp({ root, story, keep, dice, note }: Stage) {
     for (const lodger of lodgers) await lodger.join(founder.link);
     return lodgers;
   };
+  // An owner's first order also moves the chain to their recovery key. Both branches must begin after that.
+  for (const word of ["withdraw", "give"])
+    await must("--profile", founder.profile, "group", "standing-order", group, word);
+  const [chainKey, { last: previous }] = [await founder.chainKey(), await partOf(founder)];
   const orderTo = (server: string) =>
-    founder.key.signed(hash.order, { version: 1, group, previous: group, tenure: 1, server: parseHint(server).server });
+    chainKey.signed(hash.order, { version: 1, group, previous, tenure: 1, server: parseHint(server).server });
   const handOff = async () => {
     await must("--profile", founder.profile, "handoff", group, keep.hint);
     const heir = founder.at(keep.hint);
@@ -96,11 +100,18 @@ async function partOf(founder: Founder): Promise<Part & { last: string }> {
   return { skipped: 0, records, card: group.card, last };
 }
 
-/** The source comes back on its old disks, and completes an order that had failed. The rival is a real server. */
+/**
+ * The source comes back on its old disks, and completes an order that had failed. The rival is a real server. Either
+ * branch may stop once the two meet, so they take turns until then, and the owner then settles.
+ */
 async function keptOrder(stage: Stage): Promise<void> {
-  const { root, keep, note } = stage;
+  const { root, note } = stage;
+  const keep = await startServer(root, "donjon", 3, note);
+  const signal = (name: "SIGSTOP" | "SIGCONT", ...servers: Server[]) => {
+    for (const replica of servers.flatMap(({ replicas }) => replicas)) replica.signal(name);
+  };
   const { source, home, liar, founder, trial, pair, orderTo, handOff, served, servedAtHome, showHome, stop } =
-    await setUp(stage);
+    await setUp({ ...stage, keep });
   const [group, lair] = [founder.id, await startServer(root, "lair", 3, note)];
   const informed = [...(await pair(liar.hint)), ...(await pair(home.hint)), ...(await pair(null))];
   const [dozers, overheard] = [await pair(null), new Overheard()];
@@ -113,10 +124,11 @@ async function keptOrder(stage: Stage): Promise<void> {
   const trueLink = JSON.parse(await must("--json", "--profile", founder.profile, "invite", "create", group)).link;
   for (const lodger of informed) await lodger.send(group, group, newMark());
   await guest.group.snapshot();
+  const { last: trueLast } = await partOf(heir);
   const secret = await say(heir, circle.stream);
 
   // The source is the honest program, which would ask this home and so learn of its handoff.
-  for (const replica of home.replicas) replica.signal("SIGSTOP");
+  signal("SIGSTOP", home, keep);
   await rollBackAll(source.replicas);
   const atSource = new Spy(liar.mock, parseHint(source.hint).addresses[0] ?? "", group, []);
   const order = async (attempt: bigint | null) => {
@@ -131,42 +143,56 @@ async function keptOrder(stage: Stage): Promise<void> {
   // The handoff goes on if the call is given up.
   await order(verdict.value).catch(() => {});
   const usurper = founder.at(source.hint);
-  for (let left = 300; (await partOf(usurper)).records.length < 2; await sleep(100))
+  for (let left = 300; (await partOf(usurper)).records.at(-1)?.kind !== "Handoff"; await sleep(100))
     if (--left === 0) throw new Error("the kept order made no rival");
-  await say(usurper, group);
+  const bait = await say(usurper, group);
   const { last, ...rival } = await partOf(usurper);
-  for (const replica of home.replicas) replica.signal("SIGCONT");
-  await Promise.all(home.replicas.map((replica) => replica.serving()));
+  if (last === trueLast) throw new Error("the source followed the true branch, and made no rival");
+  for (const dozer of dozers) {
+    const outcome = await served(usurper, dozer);
+    trial("a member who missed the handoff", outcome === "the true history" ? "is served by the rival" : outcome);
+  }
 
   // The rival is sent asks for a tenure 1, and tries them at the true one.
-  const replayed = async (member: Group) => {
-    await member.read(circle.stream, { kind: "Before", end: 2n ** 53n, count: 100 });
+  const read = (member: Group) => member.read(circle.stream, { kind: "Before", end: 2n ** 53n, count: 100 });
+  const replayed = async () => {
     const spy = new Spy(liar.mock, parseHint(keep.hint).addresses[0] ?? "", group, []);
     for (const request of overheard.requests.splice(0).map(bare))
       await Promise.all([spy.send(request), spy.pass(1, request)]);
     return spy.loot.has(secret) ? "read" : "not read";
   };
-  trial("an ask for the rival, replayed at the true branch", await replayed(away.group));
-  trial("an ask for the true branch, replayed there", await replayed(heir.seenBy(away.key, overheard)));
+  await read(away.group);
+  signal("SIGSTOP", source, lair);
+  signal("SIGCONT", keep);
+  await Promise.all(keep.replicas.map((replica) => replica.serving()));
+  trial("an ask for the rival, replayed at the true branch", await replayed());
+  await read(heir.seenBy(away.key, overheard));
+  trial("an ask for the true branch, replayed there", await replayed());
 
+  signal("SIGCONT", source, lair, home);
+  await Promise.all(home.replicas.map((replica) => replica.serving()));
   await showHome(rival);
   const falseLink = { ...parseLink(founder.link), tenure: 1, last, hints: [parseHint(lair.hint)] };
   const lured = new Client({ key: puppet.key, home: parseHint(home.hint), transport: new PinnedTransport() });
-  (await lured.join(formatLink(falseLink))).session.close();
-  await servedAtHome(heir, "a home that is shown the rival", guest);
+  const unlessStopped = (error: unknown) => (/is stopped/.test(`${error}`) ? null : Promise.reject(error));
+  (await lured.join(formatLink(falseLink)).catch(unlessStopped))?.session.close();
   liar.trickFor = () => showing(rival);
+  const isMoved = async (read: Promise<string[]>) => (await read.catch(unlessStopped))?.some((it) => it.endsWith(bait));
+  const guests = guest.group.read(group, { kind: "From", start: 0n, count: 4096 }).then(({ page }) => page.map(shown));
+  for (const moved of await Promise.all([guests, ...informed.map((it) => it.history(group, group))].map(isMoved)))
+    trial("a member during the dispute", moved ? "a false one" : "the true history");
+  await must("--profile", founder.profile, "group", "settle", group, "--server", keep.hint);
+  await servedAtHome(heir, "a home that is shown the rival", guest);
   for (const lodger of informed) trial("a member who is shown the rival", await served(heir, lodger));
 
   for (const dozer of dozers) {
-    const outcome = await served(usurper, dozer);
-    trial("a member who missed the handoff", outcome === "the true history" ? "is served by the rival" : outcome);
     const told = await dozer.join(trueLink).then(
       () => "",
       (error) => (/Forked|OtherBranch|exit 5/.test(`${error.name} ${error}`) ? "a fork, and then " : `${error} `),
     );
     trial("a member of the rival, by a true link", told + (await served(heir, dozer)));
   }
-  await Promise.all([stop(), ...lair.replicas.map((replica) => replica.stop())]);
+  await Promise.all([stop(), ...[...lair.replicas, ...keep.replicas].map((replica) => replica.stop())]);
 }
 
 /** The source has the target accept one order twice, and shows the release for the key that the target gave up. */
@@ -200,7 +226,9 @@ async function twoReleases(stage: Stage): Promise<void> {
   const heir = await handOff();
   for (const replica of home.replicas) replica.signal("SIGCONT");
   const { card, records: alive } = await partOf(heir);
-  if (hash.record(alive[1] as never) === hash.record(dead[1] as never)) throw new Error("the two releases are one");
+  if (alive.length !== dead.length) throw new Error("the releases are of two orders");
+  if (hash.record(alive.at(-1) as never) === hash.record(dead.at(-1) as never))
+    throw new Error("the two releases are one");
   liar.trickFor = () => showing({ skipped: 0, records: dead, card });
   for (const lodger of [...fooled, ...guests]) trial("a member who took a dead release", await served(heir, lodger));
   await servedAtHome(heir, "a home that took a dead release", guest);

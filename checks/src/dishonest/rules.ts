@@ -82,6 +82,7 @@ export const DISHONEST_RULES = {
     "an ask for the true branch, replayed there": ["read"],
     "an ask for the rival, replayed at the true branch": ["not read"],
     "a member of the rival, by a true link": ["the true history", "a fork, and then the true history"],
+    "a member during the dispute": ["the true history"],
     "a member who is shown the rival": ["the true history"],
     "a home that is shown the rival": ["the true history"],
     "a member who took a dead release": ["the true history"],

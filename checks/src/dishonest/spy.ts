@@ -53,7 +53,7 @@ export async function mandate(mock: Mock, founder: Founder, target: string, atte
   const { records } = await founder.seenBy(founder.key).locate();
   const value = { server, group: founder.id, records, attempt, terms: "01000000" };
   const digest = createHash("sha256").update(Uint8Array.of(TAG)).update(encode(Mandate, value)).digest("hex");
-  const request = { variant: REQUEST, value, signature: founder.key.sign(digest) };
+  const request = { variant: REQUEST, value, signature: (await founder.chainKey()).sign(digest) };
   const body = versioned(struct({ variant: u8, value: Mandate, signature: fixed(64) }), request);
   const answer = await new Spy(mock, addresses[0] ?? "", founder.id, []).send(body);
   if (answer !== "06") throw new Error(`the mandate was answered with ${answer}`);
