@@ -11,3 +11,9 @@ The files on which all three replicas of 0.5.0 died at their start were then giv
 
 **Tests.** `new_keys_in_many_circles_reach_the_disk_although_the_log_has_hardly_grown` in `bounded/caused_commits.rs`, which found 77 kB stored without the fix,
 and `a_backlog_waits_for_the_checkpoints_that_the_machine_needs` in the log's `checkpoints.rs`.
+
+## While checkpoints fail
+
+The log cannot wait then, and only the commands' own bytes counted towards the 64 MiB at which a replica is full. So new keys still piled up without end.
+Now their commits count too. A new key takes its commits' size from the member's allowance, and a renewal needs half of the reserve.
+The test is `new_keys_stop_instead_of_piling_up_in_memory_while_checkpoints_fail` in `saved/full_disks.rs`, which made 150 keys without the fix. No test has the renewals.

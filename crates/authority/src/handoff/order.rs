@@ -6,7 +6,7 @@ use guildhall_machine::{Aborted, Command, Outcome, Phase, SourceStep, TenureId};
 use guildhall_protocol::limits::STATUS_PERIOD;
 use guildhall_protocol::{Ask, Claim, Operation, PublicKey, Refusal, Signed, Verdict};
 use guildhall_replica::peer::PeerFrame;
-use guildhall_replica::{Answer, Load, bad_request};
+use guildhall_replica::{Answer, Floor, Load, bad_request};
 
 use crate::{Authority, ConfirmedCut, LocalTenure};
 
@@ -54,6 +54,9 @@ pub async fn order(local: LocalTenure, ask: Signed<Ask>, relay: Option<PublicKey
         // A block lets the group go. A renewal only commits in each of its streams.
         if target.server == local.replica().config.key.public() {
             local.check_blocks(user)?;
+            if !local.replica().space.has_room(Floor::Moderators) {
+                return Err(local.replica().space.refuse().into());
+            }
         }
         // Only now, since no unsigned refusal is final for an owner who has been given a number.
         let attempt = attempt.ok_or_else(|| cut.verdict(claim.digest, Verdict::Attempt(number)))?;

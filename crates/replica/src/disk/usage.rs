@@ -12,6 +12,8 @@ const STEP_BYTES: u64 = 1 << 20;
 pub struct Usage {
     applied_bytes: AtomicU64,
     pub(crate) saved_bytes: AtomicU64,
+    /// What the tenures' own commits take until they are stored.
+    pub(crate) authored_bytes: AtomicU64,
     pub(crate) is_failing: AtomicBool,
     pub(crate) sits_out: AtomicBool,
     pub(crate) changed: Notify,

@@ -41,7 +41,7 @@ pub struct Machine {
     bytes_since: usize,
     /// The same of the tenures' own commits, up to the last publication.
     authored_bytes: u64,
-    /// Of those that the running checkpoint holds.
+    /// Of those that the running checkpoint holds, or a failed one did.
     saving_authored_bytes: u64,
     /// A stream has reached [`PENDING_RANGES_MAX`] since the last checkpoint ended.
     has_many_ranges: bool,
@@ -183,6 +183,8 @@ impl guildhall_log::Machine for Machine {
                 streams.any(|stream| stream.pending_ranges() >= PENDING_RANGES_MAX);
         }
         self.authored_bytes = self.unsaved_authored_bytes();
+        let authored_bytes = self.authored_bytes + self.saving_authored_bytes;
+        self.state.usage.authored_bytes.store(authored_bytes, Ordering::Relaxed);
         let old = self.state.view();
         self.state.publish(Arc::new(self.view.clone()), std::mem::take(&mut self.changes));
         if self.view.unsaved_copy_bytes() > old.unsaved_copy_bytes() {
@@ -225,7 +227,7 @@ impl guildhall_log::Machine for Machine {
         let (done, result) = oneshot::channel();
         self.saving = Some(result);
         (self.saved_at, self.bytes_since) = (Instant::now(), 0);
-        self.saving_authored_bytes = self.unsaved_authored_bytes();
+        self.saving_authored_bytes += self.unsaved_authored_bytes();
         (self.authored_bytes, self.changes.authored_bytes) = (0, 0);
         let (state, threads) = (self.state.clone(), self.state.host.threads.clone());
         let applied_bytes = state.usage.applied_bytes();

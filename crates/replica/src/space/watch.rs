@@ -24,7 +24,9 @@ pub fn measure(volumes: &Volumes, shards: &[Shard]) -> io::Result<(Reading, u64)
         let waiting = (usage.applied_bytes() - saved) as i64;
         applied += saved + waiting as u64;
         unsaved += waiting;
-        failing += if usage.is_failing.load(Ordering::Relaxed) { waiting } else { 0 };
+        if usage.is_failing.load(Ordering::Relaxed) {
+            failing += waiting + usage.authored_bytes.load(Ordering::Relaxed) as i64;
+        }
         stored += archive.store.size() as i64;
     }
     let unfinished =

@@ -21,14 +21,14 @@ async fn scene_with_small_quota() -> Scene {
     Scene::configured(1, Config { quotas, ..config("first", 3) }, Policy::Full).await
 }
 
-async fn member_with_circles(scene: &Scene, count: usize) -> User {
+pub async fn member_with_circles(scene: &Scene, count: usize) -> User {
     let user = scene.member().await;
     assert!(are_taken(scene, circles(&scene.wire(None), &user, count)).await);
     user
 }
 
 /// The group as `user` has it under the key with this `number`.
-fn under_key(scene: &Scene, user: &User, number: u32) -> Group {
+pub fn under_key(scene: &Scene, user: &User, number: u32) -> Group {
     let keyring = Keyring::from(user.key.clone()).with_recovery([1; 16]).unwrap();
     user.group.client().with_keys(keyring.replacement(number - 1).unwrap()).invited(&scene.link)
 }

@@ -7,6 +7,7 @@ use guildhall_protocol::{Content, HandoffOutcome, Policy, Refusal, Setting, Stre
 use guildhall_server::Config;
 use guildhall_testhost::World;
 
+use crate::bounded::caused_commits::{member_with_circles, under_key};
 use crate::harness::*;
 use crate::one_history::handoffs::abort_notices;
 
@@ -174,6 +175,24 @@ fn writes_stop_instead_of_piling_up_in_memory_while_checkpoints_fail() {
         site.each(|node| node.disk().mount().create_dir("/sealed/store-0".as_ref()).unwrap());
         until_room(site).await;
         scene.say("after").await;
+    });
+}
+
+#[test]
+fn new_keys_stop_instead_of_piling_up_in_memory_while_checkpoints_fail() {
+    run(async {
+        let scene = scene("/elsewhere", [1; 3]).await;
+        let (site, user) = (&scene.first, member_with_circles(&scene, 200).await);
+        site.each(|node| node.disk().forget_directory("/sealed/store-0"));
+        let mut number = 1;
+        while under_key(&scene, &user, number).announce_keys().await.is_ok() {
+            number += 1;
+            assert!(number < 150, "nothing stops new keys");
+            sleep(seconds(1)).await;
+        }
+        site.each(|node| node.disk().mount().create_dir("/sealed/store-0".as_ref()).unwrap());
+        until_room(site).await;
+        under_key(&scene, &user, number).announce_keys().await.unwrap();
     });
 }
 
