@@ -29,5 +29,5 @@ Four things came with it:
   and retention adds its grace to the age, since a cutoff stands still at the start of such a span. Both had made purges late after a confirmed outage too.
 
 **The price,** after a stop of over 10 minutes with no witness that answers. For two minutes, commits are dated as if no time had passed, no invite or token is made, those that the leap would end wait, and handoffs are refused.
-A client that last heard the time in the minute before the leap signs its next entry too early. That write fails as of unknown outcome, and the next one works.
+A client that last heard the time in the minute before the leap signs its next entry too early. It [reads the stream and signs again](../bugs/K925-a-write-fails-at-a-leap-of-time.md).
 A member's home that lies about the time can make the operator confirm a real outage, unless another witness answers.

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { readSaved } from "../src/client/saved.js";
+import type { GroupParts } from "../src/client/session.js";
 import { Client, type Group, type Options, SecretKey, type Transport, Unreachable } from "../src/index.js";
 import { PinnedTransport } from "../src/net/pinned.js";
 import { decodeMessage } from "../src/wire/bcs.js";
@@ -43,6 +44,18 @@ for (const stepMs of [3_600_000, -3_600_000]) {
     await group.sendText(group.id, "after the step");
   });
 }
+
+test("writes that a leap of the authority's time has made late land once, in order", limit, async () => {
+  const group = await member();
+  const { time } = (group as unknown as { parts: GroupParts }).parts.requester;
+  time.set(time.guess() - 3600);
+  const send = (_: unknown, index: number) => sleep(index).then(() => group.sendText(group.id, `${index}`));
+  const positions = (await Promise.all(Array.from({ length: 40 }, send))).map(({ position }) => position);
+  assert.deepEqual(
+    positions.map((it) => it - (positions[0] ?? 0n)),
+    positions.map((_, index) => BigInt(index)),
+  );
+});
 
 test("a write is saved after both of an idle user's clocks have gained ten minutes", limit, async ({ mock }) => {
   const group = await member();

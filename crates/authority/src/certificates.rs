@@ -93,7 +93,7 @@ impl LocalTenure {
             // Like a removal, it shuts someone out, so a member's goes on when the disk is full.
             let booking = space.book(Floor::Additions, COMMAND_BYTES).await;
             if booking.is_err() || cut.group.member(&user).is_some() {
-                space.admit_member(&cut.group, user, COMMAND_BYTES)?;
+                space.admit_member(&cut.group, user, COMMAND_BYTES + caused.charge.1 as usize)?;
             }
             drop(cut);
             let _turn = self.replica().memory.book_authored(caused.charge.1).await?;

@@ -22,6 +22,7 @@ import {
   Stopped,
   Unreachable,
 } from "./errors.js";
+import { lapsed } from "./lapses.js";
 import type { Outbox } from "./outbox.js";
 import { refuseLasting, survivors } from "./purges.js";
 import { epochOf, followsRemovals, mayNameEpoch, stamped } from "./record/decisions.js";
@@ -55,6 +56,8 @@ export class Writer {
       {
         makeRoom: (stream, signal, since) => parts.reader.makeRoomForReceipt(stream, signal, since),
         send: (entries, signal, limitMs) => this.send(entries, signal, limitMs),
+        lapsed: (late) => lapsed(parts, late),
+        now: () => parts.requester.time.guess(),
       },
       timeLimitMs,
     );
@@ -128,6 +131,7 @@ export class Writer {
     const anew = ({ stream, entry }: Addressed, turn: number | null) =>
       requester.signEntry(stream, entry.content, turn, entry.salt);
     const signing: Signing = {
+      isRenewable: true,
       leaving(unsent) {
         // Nobody has seen it yet, so it can be replaced.
         sent[0] = requester.isStale(unsent) ? anew(unsent, unsent.entry.annex.turn) : unsent;
@@ -194,7 +198,11 @@ export class Writer {
       encode(Addressed, sent);
     }
     return this.verdicts(
-      this.writes.submit(Promise.resolve(entries), { leaving: (entry) => entry, renewed: () => null }),
+      this.writes.submit(Promise.resolve(entries), {
+        isRenewable: false,
+        leaving: (entry) => entry,
+        renewed: () => null,
+      }),
       entries,
     );
   }

@@ -27,12 +27,18 @@ export interface Carrier {
   makeRoom(stream: Hash, signal: AbortSignal, since: number): Promise<boolean>;
   /** Gives the results of all, or only of the first. */
   send(entries: readonly Addressed[], signal: AbortSignal, limitMs: number): Promise<Result[]>;
+  /** Those of the entries past their deadline that never landed. */
+  lapsed(late: readonly Addressed[]): Promise<Addressed[]>;
+  /** The authority's time, as far as it is known. */
+  now(): number;
 }
 
 /** What may be done with a call's entries. */
 export interface Signing {
   /** Sees an entry just before it first leaves, and gives what is to leave in its place. */
   leaving(entry: Addressed): Addressed;
+  /** Whether a late entry may get a new deadline. That happens once, or a call might never end. */
+  isRenewable: boolean;
   /** The entry for the present epoch, in place of one that was refused for naming another. */
   renewed(entry: Addressed): Addressed | null;
 }
@@ -131,12 +137,14 @@ export class Writes {
     const writes: Write[] = [];
     let bytes = 0;
     let epoch: number | null = null;
+    let hasLate = false;
     for (const write of this.unanswered.values()) {
       const isAlone = writes.length === 0 && this.requests.size === 0;
       if (writes[0]?.metFull) break;
-      // It could land while one that names an ended epoch is signed anew.
-      if (epoch !== null && epoch !== epochOf(write.entry.entry)) break;
-      epoch = epochOf(write.entry.entry);
+      const isLate = write.hasLeft && write.entry.entry.deadline < this.carrier.now();
+      // It could land while one that is late, or names an ended epoch, is signed anew.
+      if ((epoch !== null && epoch !== epochOf(write.entry.entry)) || (hasLate && !isLate)) break;
+      [epoch, hasLate] = [epochOf(write.entry.entry), isLate];
       if (writes.length === LIMITS.entries || (bytes + write.bytes > roomBytes && !isAlone)) break;
       writes.push(write);
       bytes += write.bytes;
@@ -174,9 +182,11 @@ export class Writes {
     try {
       // The router's clock is rounded down, and its limit must not pass before this one.
       const results = await this.carrier.send(entries, cancel.signal, since + this.timeLimitMs - began + 1);
+      const late = entries.filter((_, at) => results[at] === "DeadlinePassed" && writes[at]?.signing.isRenewable);
+      const lapsed = late.length > 0 ? await this.carrier.lapsed(late) : [];
       // An earlier request may have carried an earlier signing.
       for (const [index, write] of writes.slice(0, results.length).entries())
-        if (write.entry === entries[index]) this.answer(write, results[index] as Result);
+        if (write.entry === entries[index]) this.answer(write, results[index] as Result, lapsed);
       const carriedBytes = (bytes * WINDOW.ms) / Math.max(this.restartLimits() - began, 1);
       this.windowBytes = Math.min(Math.max(carriedBytes, WINDOW.leastBytes), WINDOW.mostBytes);
     } catch (error) {
@@ -188,9 +198,10 @@ export class Writes {
     }
   }
 
-  private answer(write: Write, result: Result): void {
+  private answer(write: Write, result: Result, lapsed: readonly Addressed[]): void {
     const renewed = result === "StaleChain" && write.signing.renewed(write.entry);
     if (renewed) [write.entry, write.hasLeft] = [renewed, false];
+    else if (lapsed.includes(write.entry)) [write.hasLeft, write.signing.isRenewable] = [false, false];
     else for (const { resolve } of this.take(write)) resolve(result);
   }
 

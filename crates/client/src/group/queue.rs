@@ -6,7 +6,7 @@ use std::time::Duration;
 use guildhall_host::Route;
 use guildhall_protocol::limits::{ENTRIES_MAX, MESSAGE_BYTES_MAX};
 use guildhall_protocol::verify::Receipt;
-use guildhall_protocol::{Addressed, Content, PublicKey, Refusal, encode};
+use guildhall_protocol::{Addressed, Content, PublicKey, Refusal, Time, encode};
 use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
 
@@ -83,6 +83,7 @@ struct Queued {
 pub(crate) struct Batch {
     name: u64,
     places: Vec<u64>,
+    pub signers: Vec<Signer>,
     bytes: usize,
     /// When it left, and how many bytes had been answered by then.
     began: (Instant, u64),
@@ -165,14 +166,18 @@ impl Queue {
     }
 
     /// `renew` sees each of the library's entries just before it first leaves.
-    pub fn take(&mut self, renew: impl Fn(&mut Addressed)) -> Option<(Batch, Vec<Addressed>)> {
+    pub fn take(
+        &mut self,
+        now: Time,
+        renew: impl Fn(&mut Addressed),
+    ) -> Option<(Batch, Vec<Addressed>)> {
         let (&first, _) = self.next_to_leave().next().filter(|_| self.may_send())?;
         let is_ordered = self.order == Order::Kept;
         let repeated = self.sent.range(..if is_ordered { first } else { 0 });
         let room = (self.window - self.bytes_under_way)
             .min(Route::Client.request_bytes_max() - 16 * OVERHEAD_BYTES);
         let (mut places, mut bytes) = (Vec::new(), 0);
-        let mut epoch = None;
+        let (mut epoch, mut has_late) = (None, false);
         let overtaken = self.sent.range(first..).next().filter(|_| is_ordered);
         let fresh =
             self.next_to_leave().take_while(|(place, _)| overtaken.is_none_or(|it| *place < it.0));
@@ -181,11 +186,12 @@ impl Queue {
             let waits = places.first().is_some_and(|first| goes_alone(first) || goes_alone(&place));
             let entry = queued.entry.as_ref().filter(|_| !waits);
             let Some(entry) = entry.filter(|it| bytes + size_bytes(it) <= room) else { break };
-            // It could land while one that names an ended epoch is signed anew.
-            if epoch.is_some() && epoch != entry.entry.epoch() {
+            let is_late = self.sent.contains_key(&place) && entry.entry.deadline < now;
+            // It could land while one that is late, or names an ended epoch, is signed anew.
+            if epoch.is_some() && epoch != entry.entry.epoch() || has_late && !is_late {
                 break;
             }
-            epoch = entry.entry.epoch();
+            (epoch, has_late) = (entry.entry.epoch(), is_late);
             bytes += size_bytes(entry);
             places.push(place);
         }
@@ -207,31 +213,36 @@ impl Queue {
             }
         }
         let entries = places.iter().filter_map(|place| self.sent[place].entry.clone()).collect();
+        let signers = places.iter().map(|place| self.sent[place].signer).collect();
         let (wanted, abandoned) = oneshot::channel();
         self.requests.insert(name, (own, wanted));
         self.bytes_under_way += bytes;
         let began = (Instant::now(), self.bytes_answered);
-        Some((Batch { name, places, bytes, began, abandoned }, entries))
+        Some((Batch { name, places, signers, bytes, began, abandoned }, entries))
     }
 
-    /// `renewed` gives the entry for the present epoch, if it names another.
+    /// `renewed` gives what is to be sent in place of an entry that was refused.
     pub fn answered<'a>(
         &mut self,
         batch: &Batch,
         verdicts: impl Iterator<Item = (Result<Receipt, Refusal>, &'a Addressed)>,
-        renewed: impl Fn(&Addressed) -> Option<Addressed>,
+        renewed: impl Fn(&Addressed, Refusal) -> Option<Addressed>,
     ) {
         for (place, (result, entry)) in batch.places.iter().zip(verdicts) {
             // An earlier request may have carried an earlier signing.
             let queued = self.sent.get(place).or(self.unsent.get(place));
             let is_its = queued.is_some_and(|it| {
-                it.entry.as_ref().is_some_and(|it| it.entry.epoch() == entry.entry.epoch())
+                it.entry.as_ref().is_some_and(|it| it.entry.signature == entry.entry.signature)
             });
             let Some(queued) = is_its.then(|| self.remove(*place)).flatten() else { continue };
-            let may_renew = queued.signer == Signer::Library && result == Err(Refusal::StaleChain);
-            match may_renew.then(|| renewed(entry)).flatten() {
+            let refusal = result.err().filter(|_| queued.signer == Signer::Library);
+            match refusal.and_then(|refusal| renewed(entry, refusal)) {
                 entry @ Some(_) => {
-                    drop(self.unsent.insert(*place, Queued { entry, is_repeated: false, ..queued }))
+                    // A second lapse is the caller's, or a call might never end.
+                    let has_lapsed = refusal == Some(Refusal::DeadlinePassed);
+                    let signer = if has_lapsed { Signer::Caller } else { queued.signer };
+                    let queued = Queued { entry, signer, is_repeated: false, ..queued };
+                    self.unsent.insert(*place, queued);
                 }
                 None => {
                     drop(queued.verdict.send(result.map_err(|refusal| refused(entry, refusal))))

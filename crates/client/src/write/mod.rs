@@ -1,6 +1,7 @@
 //! Signing entries and getting their receipts.
 
 mod invite;
+mod lapses;
 mod leaves;
 pub mod moderation;
 mod offers;

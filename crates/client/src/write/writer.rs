@@ -1,16 +1,18 @@
 //! Many callers' entries, carried in few requests.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::FutureExt;
 use guildhall_protocol::verify::Receipt;
-use guildhall_protocol::{Addressed, Content, StreamId};
+use guildhall_protocol::{Addressed, Content, Refusal, StreamId};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use crate::group::queue::{Order, Queue, Signer, Verdict};
 use crate::parallel::spawn;
+use crate::record::decisions::author_hash;
 use crate::{Error, Group};
 
 /// Submits signed entries of any authors to one group, batching those that wait. Clones share
@@ -156,22 +158,42 @@ impl Writer {
         let (taken, order) = {
             let queue = &mut *self.queue.lock();
             queue.is_scheduled = false;
-            (queue.take(|unsent| self.group.renew(unsent, now)), queue.order)
+            (queue.take(now, |unsent| self.group.renew(unsent, now)), queue.order)
         };
         let Some((mut batch, entries)) = taken else { return };
         self.change(|_| {});
+        let submit = async {
+            let (verdicts, entries) = self.group.submit_keeping(entries, order).await?;
+            let own = entries.iter().zip(verdicts.results()).zip(&batch.signers);
+            let late = own.filter(|((_, result), signer)| {
+                **signer == Signer::Library && **result == Err(Refusal::DeadlinePassed)
+            });
+            let lapsed = match Vec::from_iter(late.map(|((entry, _), _)| entry)) {
+                late if late.is_empty() => BTreeSet::new(),
+                // Boxed, because few requests get this far.
+                late => self.group.lapsed(late).boxed().await,
+            };
+            Ok((verdicts, entries, lapsed))
+        };
         let result = tokio::select! {
             biased;
             _ = &mut batch.abandoned => None,
-            result = self.group.submit_keeping(entries, order) => Some(result),
+            result = submit => Some(result),
         };
         let epoch = self.group.chain().map(|it| it.epoch());
         self.change(|queue| {
             match result {
-                Some(Ok((verdicts, entries))) => {
+                Some(Ok((verdicts, entries, lapsed))) => {
                     let results = verdicts.results().iter().zip(&entries);
                     let verdicts = results.map(|(result, entry)| (*result, entry));
-                    queue.answered(&batch, verdicts, |it| self.group.for_epoch(it, epoch));
+                    queue.answered(&batch, verdicts, |it, refusal| match refusal {
+                        Refusal::StaleChain => self.group.for_epoch(it, epoch),
+                        _ => lapsed.contains(&author_hash(&it.entry)).then(|| {
+                            let mut anew = it.clone();
+                            self.group.renew(&mut anew, self.group.guess_time());
+                            anew
+                        }),
+                    });
                 }
                 Some(Err(error)) => queue.failed(&batch, error),
                 None => {}

@@ -12,7 +12,6 @@ mod equal_draws;
 mod greedy_users;
 mod lagging_standbys;
 mod last_disks;
-mod late_losses;
 mod leaving;
 mod lost_decisions;
 mod silent_standbys;

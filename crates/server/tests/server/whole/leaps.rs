@@ -247,3 +247,23 @@ fn no_invite_is_made_that_the_confirmation_of_the_time_would_end() {
         join(&scene, &invite(&scene, 7 * day).await).await.unwrap();
     });
 }
+
+#[test]
+fn writes_land_once_and_in_order_while_the_time_catches_up_with_an_outage() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        scene.first.crash_all();
+        sleep(HOUR).await;
+        scene.first.start_all().await;
+        scene.world.set_delay(ms(50), ms(100));
+        sleep(LEAP_WAIT - seconds(30)).await;
+        let texts = Vec::from_iter((0..600_u32).map(|number| number.to_string()));
+        let send = async |(number, text): (u32, &String)| {
+            sleep(ms(70) * number).await;
+            scene.owner.send_text(scene.stream, text).await.unwrap().header().time
+        };
+        let times = futures::future::join_all((0..).zip(&texts).map(send)).await;
+        assert!(times[599] - times[0] > 3000, "the time has not leapt meanwhile");
+        assert_eq!(said(&scene).await, texts);
+    });
+}
