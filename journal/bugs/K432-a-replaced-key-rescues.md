@@ -15,6 +15,13 @@ A copy from before the replacement still takes the first key, as [the manual](..
 
 The same trial raced `rescue` against `handoff`. Five times of six the handoff said "Handed off" of a tenure that the rescue had begun, with a loss. It is now refused as stale.
 
-## A loss brings a replaced key back
+## A loss brought a replaced key back
 
-**Open.** A copy from before a replacement serves at once, and the old key works until the member's home next looks at its debts. The expected failure is `a_rescue_begins_with_the_keys_that_homes_have`.
+A copy from before a replacement served at once, and the old key worked until the member's home next looked at its debts. The test `a_rescue_begins_with_the_keys_that_homes_have` showed it reading right after a rescue.
+
+**Fix.** Before a loss begins, its server asks the homes in the copy's roster for the certificates that they owe the group. The command that begins the tenure commits up to 1,024 of them. Committing them afterwards lost, since it leaves a window, and a crash widens it.
+A silent home now delays a loss by up to 5 s. A rescue does not ask the source that it has given up.
+
+**What stays open.** A member whose home is silent, is that source, or is newer than the copy gets the key in only later, as before.
+An order by a stolen first key is taken only if the copy knows no recovery key of the owner's, which takes a phrase that was added to a key of 0.4.0 or before, and no witness shows the record that names it.
+Going by a home's certificate there was weighed and not built: the thief can deposit one of their own, and would then keep the owner from rescuing the group.

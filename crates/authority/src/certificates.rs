@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use guildhall_machine::{
-    AdminStep, Command, HomeStep, Outcome, Place, Ruling, ServerOrder, TenureId,
+    AdminStep, Command, Group, HomeStep, Outcome, Place, Ruling, ServerOrder, TenureId,
 };
 use guildhall_protocol::{
     Addressed, Ask, ByUser, Certificate, Content, Frame, Problem, PublicKey, Refusal, Residence,
@@ -105,6 +105,21 @@ impl LocalTenure {
 }
 
 impl Authority {
+    /// The home that `group` names for `user`, if the certificate's key has signed that as their `residence`.
+    pub(crate) async fn kept_home(
+        &self,
+        group: &Group,
+        (user, certificate): (PublicKey, &Certificate),
+        residence: Option<Signature>,
+    ) -> Option<PublicKey> {
+        let named = group.member(&user).and_then(|it| it.profile.home);
+        // It is checked for a stranger too, so the time that it takes shows nobody's home.
+        let value = Residence { user, home: named.unwrap_or(PublicKey::ZERO) };
+        let claim = Signed { value, signature: residence? }.claim(certificate.key);
+        let holds = self.replica.signatures.holds(group.id().group, claim).await;
+        named.filter(|_| holds)
+    }
+
     /// Takes a certificate from anyone. The answer does not say whether the group knows `user`.
     pub async fn certify(
         self: &Arc<Self>,
@@ -119,14 +134,8 @@ impl Authority {
             return Err(bad_request("the certificate is not signed by its user's keys"));
         }
         let cut = local.current().await?;
-        let named = cut.group.member(&user).and_then(|it| it.profile.home);
-        // It is checked for a stranger too, so the time that it takes shows nobody's home.
-        let value = Residence { user, home: named.unwrap_or(PublicKey::ZERO) };
-        let stays = match residence.map(|signature| Signed { value, signature }) {
-            Some(word) => replica.signatures.holds(id.group, word.claim(certificate.key)).await,
-            None => false,
-        };
-        local.heed(&cut, (user, Some(certificate)), named.filter(|_| stays)).await?;
+        let home = self.kept_home(&cut.group, (user, certificate), residence).await;
+        local.heed(&cut, (user, Some(certificate)), home).await?;
         // The group may have brought the key along from another server.
         local.note_replacement(&cut, user).await?;
         Ok(Frame::Done)

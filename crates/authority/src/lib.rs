@@ -17,6 +17,7 @@ mod formers;
 mod founding;
 mod handoff;
 mod local_tenure;
+mod lost_keys;
 mod openings;
 mod outage;
 mod outcomes;

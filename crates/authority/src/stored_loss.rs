@@ -37,7 +37,7 @@ impl Authority {
     }
 
     /// Has `copy` go on after `known` at once, by the order there if any.
-    pub(crate) async fn declare_loss(&self, copy: &Group, known: Known) -> Reopening {
+    pub(crate) async fn declare_loss(self: &Arc<Self>, copy: &Group, known: Known) -> Reopening {
         let (chain, key) = match self.sign_loss(copy, &known) {
             Ok(signed) => signed,
             Err(refusal) => return refusal,
@@ -48,7 +48,8 @@ impl Authority {
         };
         let known = Known { rivals: known.rivals, ..chain.clone().into() };
         let salt = self.replica.host.random.bytes();
-        self.propose_loss(&chain, &Command::DeclareLoss { known, key, salt, missing }).await
+        let keys = self.lost_keys(copy, &chain).await;
+        self.propose_loss(&chain, &Command::DeclareLoss { known, key, salt, missing, keys }).await
     }
 
     /// Stores such a loss instead, and returns the one that the log has kept.
@@ -67,7 +68,7 @@ impl Authority {
     }
 
     /// Begins the tenure of the stored loss that ends `chain`, from the copy as it is now.
-    pub(crate) async fn begin_stored_loss(&self, chain: &Chain) -> Reopening {
+    pub(crate) async fn begin_stored_loss(self: &Arc<Self>, chain: &Chain) -> Reopening {
         let (replica, group, record) = (&self.replica, chain.group(), chain.last());
         if !replica.config.can_govern() {
             return Reopening::OneReplica;
@@ -80,11 +81,14 @@ impl Authority {
         }
         let shard = replica.shard(group);
         let Some(copy) = shard.view().stopped(group).cloned() else { return self.fate_of(chain) };
+        let keys = self.lost_keys(&copy, chain).await;
+        // A standby may have been fed meanwhile.
+        let copy = shard.view().stopped(group).cloned().unwrap_or(copy);
         let Ok(missing) = shard.state.missing_texts(&copy).await else {
             return Reopening::Unreadable;
         };
         let salt = replica.host.random.bytes();
-        self.propose_loss(chain, &Command::BeginLoss { group, record, salt, missing }).await
+        self.propose_loss(chain, &Command::BeginLoss { group, record, salt, missing, keys }).await
     }
 
     async fn propose_loss(&self, chain: &Chain, command: &Command) -> Reopening {

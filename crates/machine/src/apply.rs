@@ -51,12 +51,15 @@ impl View {
             Command::Reopen { known, key, salt } => {
                 self.reopen(known, (key, salt), <_>::default(), changes)
             }
-            Command::DeclareLoss { known, key, salt, missing } => {
-                self.reopen(known, (key, salt), missing, changes)
+            Command::DeclareLoss { known, key, salt, missing, keys } => {
+                let group = known.chain.group();
+                let outcome = self.reopen(known, (key, salt), missing, changes);
+                outcome.inspect(|_| self.certify_lost(group, keys, salt, changes))
             }
             Command::StoreLoss(loss) => self.store_loss(loss, changes),
-            Command::BeginLoss { group, record, salt, missing } => {
-                self.begin_loss((group, record), salt, missing, changes)
+            Command::BeginLoss { group, record, salt, missing, keys } => {
+                let outcome = self.begin_loss((group, record), salt, missing, changes);
+                outcome.inspect(|_| self.certify_lost(group, keys, salt, changes))
             }
             Command::Withhold { tenure, rows } => self.withhold(tenure, &rows),
             Command::DropRival { group, last } => self.drop_rival(group, last),

@@ -139,12 +139,13 @@ pub enum Command {
         tenure: TenureId,
         circles: Vec<StreamId>,
     },
-    /// [`Self::Reopen`], which also purges the texts that the copy lacks.
+    /// [`Self::Reopen`], which also purges the texts and commits the `keys` that the copy lacks.
     DeclareLoss {
         known: Known,
         key: SecretKey,
         salt: Salt,
         missing: crate::history::MissingTexts,
+        keys: Vec<LostKey>,
     },
     /// Keeps a loss until a witness has it. Of two on the same grounds, one that may be filed stays.
     StoreLoss(crate::StoredLoss),
@@ -154,6 +155,7 @@ pub enum Command {
         record: Hash,
         salt: Salt,
         missing: crate::history::MissingTexts,
+        keys: Vec<LostKey>,
     },
     /// Takes the texts from a stopped copy that a later tenure has purged.
     Withhold {
@@ -179,6 +181,14 @@ pub struct Write {
     pub hashes: EntryHashes,
     /// Read by the proposer, so that applying needs no disk.
     pub cited: Option<Facts>,
+}
+
+/// A certificate that a home has, and a stopped copy lacks. See [`HomeStep::Certify`].
+#[derive(Debug, Serialize, Deserialize)]
+pub struct LostKey {
+    pub user: PublicKey,
+    pub certificate: Box<guildhall_protocol::Certificate>,
+    pub home: Option<PublicKey>,
 }
 
 /// See [`Command::Homes`].

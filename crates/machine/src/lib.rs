@@ -89,7 +89,7 @@ pub use charges::{
 pub use checked::{Checked, Flaw, Hashed, Run};
 pub use checkpoint::{Saved, load, remove_unused, salvage, save, spaces_of_stream, unused};
 pub use command::{
-    Command, Foretold, HomeStep, NextStep, Outcome, SourceStep, TargetStep, Write, Written,
+    Command, Foretold, HomeStep, LostKey, NextStep, Outcome, SourceStep, TargetStep, Write, Written,
 };
 pub use contain::Undo;
 pub use cuts::BACKLOG_BYTES_MAX;

@@ -50,6 +50,12 @@ impl Vaults {
         &self.owed_to_all
     }
 
+    /// Those whose certificate `group` is to have, for either reason.
+    pub fn users_owing(&self, group: GroupId) -> impl Iterator<Item = PublicKey> {
+        let listed = self.owed.range((group, PublicKey::ZERO)..=(group, PublicKey([0xff; 32])));
+        listed.map(|((_, user), _)| user).chain(self.owed_to_all.keys()).copied()
+    }
+
     /// The log has gone back, so each may have lost notes.
     pub fn mark_restored(&mut self) {
         for vault in self.rows.clone().values() {

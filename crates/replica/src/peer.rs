@@ -17,9 +17,9 @@ use guildhall_log::Standing;
 use guildhall_machine::{Ancestry, Foretold, Misdated, NextStep, Refused, Run, Span, TenureId};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{
-    Amendment, Card, ChainPart, ClockFault, DecodeError, Frame, GroupId, Hash, Head, Hint, Order,
-    PublicKey, Record, Signature, Signed, StreamId, Succession, Time, Vouch, decode_message,
-    decode_versioned, encode_versioned,
+    Amendment, Card, Certificate, ChainPart, ClockFault, DecodeError, Frame, GroupId, Hash, Head,
+    Hint, Order, PublicKey, Record, Signature, Signed, StreamId, Succession, Time, Vouch,
+    decode_message, decode_versioned, encode_versioned,
 };
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -90,6 +90,8 @@ pub enum PeerRequest {
     PurgedIn { tenure: TenureId, heads: Vec<Head>, period: RangeInclusive<Time> },
     /// By a handoff's source, to a home: bring this to the server that `chain` ends with.
     Carry { group: GroupId, chain: ChainPart, parcel: guildhall_protocol::Parcel },
+    /// By the server whose loss ends `chain`, to a home: which certificates do you owe the group?
+    Certificates { group: GroupId, chain: ChainPart },
 }
 
 #[doc(hidden)]
@@ -215,6 +217,8 @@ pub enum PeerFrame {
         ranges: Vec<Option<Vec<guildhall_protocol::Positions>>>,
     },
     Parcel(guildhall_protocol::Parcel),
+    /// Each with its user and their vault's residence.
+    Certificates(Vec<(PublicKey, Certificate, Option<Signature>)>),
 }
 
 /// Where an import goes in a copy, and the room that it needs.

@@ -20,11 +20,8 @@ impl Submitted {
     /// Owes what is new in the vaults, and all of them to each group of which there is news.
     pub fn sweep(&mut self, replica: &Replica, directory: &Directory, queues: &mut Queues<Debt>) {
         let vaults = replica.shards[0].view().vaults.clone();
-        let all_of = |group| vaults.owed().range((group, PublicKey::ZERO)..=(group, LAST_KEY));
-        let moved = diff(&self.0, directory).flat_map(|(&group, ..)| {
-            let unlisted = vaults.owed_to_all().keys().map(move |user| (group, *user));
-            all_of(group).map(|it| *it.0).chain(unlisted)
-        });
+        let all_of = |group| vaults.users_owing(group).map(move |user| (group, user));
+        let moved = diff(&self.0, directory).flat_map(|(group, ..)| all_of(*group));
         let unlisted = diff(self.1.owed_to_all(), vaults.owed_to_all()).filter(|it| it.2.is_some());
         let unlisted = unlisted.flat_map(|(user, ..)| directory.keys().map(|it| (*it, *user)));
         let listed = diff(self.1.owed(), vaults.owed()).map(|it| *it.0);
@@ -39,8 +36,6 @@ impl Submitted {
         *self = Self(directory.clone(), vaults);
     }
 }
-
-const LAST_KEY: PublicKey = PublicKey([0xff; 32]);
 
 pub async fn submit(
     local: &LocalTenure,

@@ -213,7 +213,6 @@ fn the_home_brings_a_certificate_to_a_group_that_could_not_be_reached() {
 }
 
 #[test]
-#[should_panic(expected = "K432: the old key is back")]
 fn a_rescue_begins_with_the_keys_that_homes_have() {
     run(async {
         let world = Federation::new(Policy::Full).await;

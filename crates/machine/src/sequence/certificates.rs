@@ -1,9 +1,9 @@
 //! How a user's certificate takes effect: in all their streams, in one command. The group-wide
 //! stream alone says which key is theirs, so no answer about a key depends on a circle.
 
-use guildhall_protocol::{Certificate, Content, Keys, PublicKey, Refusal, Salt, StreamId};
+use guildhall_protocol::{Certificate, Content, GroupId, Keys, PublicKey, Refusal, Salt, StreamId};
 
-use crate::{Caused, Changes, Group, Outcome, TenureId, View};
+use crate::{Caused, Changes, Group, LostKey, Outcome, TenureId, View};
 
 /// How many of a former member's certificates format 4 took.
 const FORMER_CERTIFICATES_MAX: u8 = 8;
@@ -45,6 +45,23 @@ impl View {
         match group.member(&user).is_none() && had >= Some(FORMER_CERTIFICATES_MAX) {
             true => Some(Outcome::Done),
             false => self.certify_at(id, (user, certificate), None, salt, changes),
+        }
+    }
+
+    /// In the command that begins a tenure by a loss, so that it never admits what they replace.
+    pub(crate) fn certify_lost(
+        &mut self,
+        group: GroupId,
+        keys: Vec<LostKey>,
+        salt: Salt,
+        changes: &mut Changes,
+    ) {
+        let Some(id) = self.held(group).find(|it| it.tenure.takes_writes()).map(|it| it.id())
+        else {
+            return;
+        };
+        for LostKey { user, certificate, home } in keys {
+            self.certify_at(id, (user, certificate), home, salt, changes);
         }
     }
 

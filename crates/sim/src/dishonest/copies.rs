@@ -67,6 +67,7 @@ pub fn group(request: &PeerRequest) -> Option<GroupId> {
         PeerRequest::Consent { amendment, .. } => Some(amendment.value.group),
         PeerRequest::Addresses { .. } => None,
         PeerRequest::Follow { group, .. }
+        | PeerRequest::Certificates { group, .. }
         | PeerRequest::HasMore { group, .. }
         | PeerRequest::Carry { group, .. }
         | PeerRequest::Block { group, .. } => Some(*group),
