@@ -5,7 +5,7 @@ const PROBLEM = 7;
 const STATUS = 8;
 const STATUSES = ["Waiting", "Idle", "UpstreamDown", "Check", "CutOff"];
 const PROBLEMS =
-  "Busy Unavailable UnknownGroup NotRegistered HandleTaken NotAllowed BadRequest Stopped Full Blocked OverQuota BadToken Overtaken OlderCopy".split(
+  "Busy Unavailable UnknownGroup NotRegistered HandleTaken NotAllowed BadRequest Stopped Full Blocked OverQuota BadToken Overtaken OlderCopy HistoryLost".split(
     " ",
   );
 /** The length, the variant, and the variant inside it. */

@@ -11,7 +11,7 @@ A short wrong boot no longer moves the source's time, and the standby is a witne
 
 **Cost.** One small request before a cut, at most once a second for a busy group and every 10 s for an idle one. A lag of 15 s or more is shown up to 7% too long.
 
-**What remains.** A standby whose replicas all stop while their clocks are set back cannot know how long they stood, and shows too little until the clocks are right. No reading that it has differs from a quick restart.
+**What remains.** A standby whose replicas all stop while their clocks are set back cannot know how long they stood, and shows too little until the clocks are right. No reading that it has differs from a quick restart. That is **open**, with an expected failure in `known/wrong_clocks.rs`: a witness's clock could bound it, which was not built.
 A copy that 0.5.0 left goes by its date until its first new cut.
 
 **Tests.** In `standby_clocks`, each seen to fail: `the_lag_is_the_true_one_whichever_clocks_are_ahead` (0 s for 45), `the_lag_counts_the_time_that_a_cut_was_on_its_way` and `the_lag_counts_a_stop_of_the_standby_that_its_time_has_not_followed`.

@@ -13,6 +13,6 @@ Saving only the time would have mended the first case. That was not built, since
 
 **Cost.** A backup that is over 10 minutes old is treated as an outage of that length, and one over 7 days old needs a witness or `confirm-time`.
 
-**What remains.** A backup that 0.5.0 took during a doubt does not say so.
+**What remains.** A backup that 0.5.0 took during a doubt does not say so. That has no fix: its files are the same as those of a backup that was taken at the time which they show. Counting every old backup as doubtful would guess.
 
 **Tests.** In `wrong_boots`, both seen to lose the message: `a_restored_server_does_not_believe_clocks_that_are_far_ahead` and `what_a_backup_has_from_a_time_in_doubt_does_not_age_by_the_confirmation`. `backup/stored.rs` reads the old label.

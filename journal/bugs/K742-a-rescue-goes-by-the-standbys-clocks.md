@@ -13,6 +13,6 @@
 
 **Cost.** Messages are purged late by as long as the last cut was on its way.
 
-**What remains.** At a standby that is ahead, the group's time leaps forward, so invites end that much sooner. A group's time cannot be behind its log's.
+**What remains.** At a standby that is ahead, the group's time leaps forward, so invites end that much sooner. A group's time cannot be behind its log's. That is **open**, with an expected failure in `known/wrong_clocks.rs`. Nothing was built.
 
 **Tests.** In `standby_clocks`, each seen to fail: `a_rescue_purges_on_time_whichever_clocks_are_ahead`, `a_rescue_purges_nothing_by_a_leap_of_the_standby_after_its_last_cut`, `a_rescue_purges_nothing_by_a_leap_that_the_source_made_during_the_feed` and `a_rescue_at_a_slow_standby_revives_no_invite`.

@@ -7,6 +7,7 @@
 **Fix.** Each ruling, registration and deletion names its place, and is refused if a later order has concerned the same thing. The giver fixes that place, so it also covers a request that waited at a paused replica or in a proxy. See [the decision](../decisions/an-order-has-a-place.md).
 A user's ruling is now lifted in the first log first, so that a failed command never leaves one listed that does not hold.
 
-**What remains.** `unregister` of an account that does not exist commits nothing, so it does not shut out a registration whose outcome was unknown. A repeated `register` on a full disk does not shut out such a closing. The first has an expected failure in `saved::orders`. Committing it would let any key write to the log of a closed home.
+**Orders that change nothing** were at first not committed, and so shut out no earlier one: `unregister` with no account, and a repeated `register` on a full disk. Both now take their place. The first does so only where that user could register, by the policy or a live token, so no stranger writes to a closed home's log.
+On a full disk each account has 16 such orders, and all strangers 16 together. After that they are told `Full`. Each has a test in `saved::orders`, seen to fail.
 
-**Tests.** `saved::orders`, both of which failed with the check taken out, and `late_orders::an_unblocking_that_its_replica_gets_late_undoes_no_later_block` on real processes.
+**Tests.** The first two of `saved::orders`, which failed with the check taken out, and `late_orders::an_unblocking_that_its_replica_gets_late_undoes_no_later_block` on real processes.

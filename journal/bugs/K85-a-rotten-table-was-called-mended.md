@@ -11,6 +11,6 @@ put them all itself, and so hid this. A pack that was removed while it was open 
 **Tests.** `server/read_errors.rs`, `rotten_tables_on_two_replicas_are_mended_before_the_next_start`, which failed before. `store/damage.rs`,
 `check_finds_damage_to_an_open_store_in_time_for_the_next_start`, now repairs only what cannot be read, as a replica does, and still requires a whole store after a power cut.
 
-**Not covered.** The check does not read the logs' files.
+**The logs' files** are not read. The check empties them into the store and makes them anew, so no rot in them outlasts it: see `rot::rot_in_logs_does_not_outlast_the_daily_check`, and the test after it. The manual said that all files are checked, and now says this.
 
 **The tester's script** failed before. It waits for a log line about damage, which no longer comes, so it cannot run as it is. A copy that also accepts the new line passes, and so does the control.

@@ -23,5 +23,5 @@ so no import can slip in after a search. A stream's own name or topic is never o
 
 **What went wrong.** After the first rescue with a purge taken ahead, pages could not be read. The range counted as covered, so `Missing` passed over it, and its slots went on naming the lost purge. `Purges::take_back` mends that.
 
-**Left.** The second copy remains for over 8 MiB in one second, and for over 8 MiB between a purge and a former topic, or about 2,000 separate ranges. The first copy then takes no purges until it is replaced.
-A full standby cannot judge a purge by a role, a key or a retention that it has not come to, and erases no circle. The owner's purge always works, unless her key or the owner has changed meanwhile.
+**Left.** The second copy remains for over 8 MiB in one second, and for over 8 MiB between a purge and a former topic, or about 2,000 separate ranges. A full standby erases no circle.
+The first copy [takes purges too](../bugs/K935-a-burst-still-needs-a-second-copy.md), and they come with [their grounds](../bugs/K936-a-full-standby-misses-a-new-retention.md).

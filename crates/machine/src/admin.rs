@@ -48,6 +48,11 @@ impl View {
         terms.is_some_and(|terms| terms.used < terms.uses && now <= terms.expires)
     }
 
+    pub fn has_live_token(&self, now: Time) -> bool {
+        let mut tokens = self.rulings.range(Subject::Token(Hash::ZERO)..);
+        tokens.any(|it| matches!(*it.0, Subject::Token(token) if self.is_live_token(token, now)))
+    }
+
     /// The blocks and exemptions of users that only one of two views has.
     pub fn users_ruled_otherwise(&self, other: &Self) -> Vec<Subject> {
         let all = self.rulings.keys().chain(other.rulings.keys()).copied();

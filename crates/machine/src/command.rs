@@ -157,7 +157,7 @@ pub enum Command {
         missing: crate::history::MissingTexts,
         keys: Vec<LostKey>,
     },
-    /// Takes the texts from a stopped copy that a later tenure has purged.
+    /// Takes the texts from a stopped copy, or a standby's spare, that have been purged since.
     Withhold {
         tenure: TenureId,
         rows: Vec<Foretold>,

@@ -80,7 +80,8 @@ fn ranges_owed<'a>(slots: impl Iterator<Item = &'a [u8]>, end: u64) -> Option<us
 impl View {
     /// See [`crate::Command::Withhold`].
     pub(crate) fn withhold(&mut self, id: TenureId, rows: &[Foretold]) -> Option<Outcome> {
-        matches!(self.groups.get(&id)?.tenure.phase, Phase::Halted(_)).then_some(())?;
+        let is_stopped = matches!(self.groups.get(&id)?.tenure.phase, Phase::Halted(_));
+        (is_stopped || id == id.spare()).then_some(())?;
         self.purge_ahead(id, rows)
     }
 

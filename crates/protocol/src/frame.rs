@@ -231,6 +231,9 @@ pub enum Problem {
     /// See [`crate::CopyChoice::Newest`].
     #[error("the group's standby has a newer copy, or has not answered")]
     OlderCopy,
+    /// The answer needs a block that none of the authority's replicas has.
+    #[error("its disks have lost a part of the history that this needs")]
+    HistoryLost,
 }
 
 /// A stream's commit at one position.

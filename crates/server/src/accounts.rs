@@ -11,6 +11,8 @@ use guildhall_replica::{Answer, COMMAND_BYTES, Floor, Load, bad_request};
 
 use crate::Server;
 
+const IDLE_ORDERS_MAX: i64 = 16;
+
 impl Server {
     /// Gives a user an account, if the operator lets them have one. A token that is given must be
     /// live even where none is needed, since it has spared them their address's quota.
@@ -49,15 +51,14 @@ impl Server {
             self.replica.space.book(Floor::Additions, COMMAND_BYTES).await
         };
         let _booking = match book.await {
-            Ok(booking) => booking,
-            // A repeat adds nothing, so it needs neither the operator's leave nor room. If there is
-            // room it takes its place all the same, which shuts out an earlier closing.
+            Ok(booking) => Some(booking),
+            // A repeat adds nothing, so it needs neither the operator's leave nor room. It takes
+            // its place all the same, which shuts out an earlier closing.
             Err(problem) => {
                 let holder = log.confirmed_view().await?.accounts.handles().get(&handle).copied();
                 holder.filter(|holder| *holder == user).ok_or(problem)?;
-                let booking = self.replica.space.book(Floor::Additions, COMMAND_BYTES).await;
-                let Ok(booking) = booking else { return Ok(Frame::Done) };
-                booking
+                self.admit_idle_order(user)?;
+                None
             }
         };
         match self.order(place, ServerOrder::Register { user, handle, token }).await? {
@@ -151,7 +152,14 @@ impl Server {
         let key = view.closing_key(user);
         self.check_signed(home, vec![signed.claim(key)]).await.or(Err(Problem::NotAllowed))?;
         if !view.accounts.has(&user) {
-            return Ok(Frame::Done);
+            // It shuts out an earlier registration that is still on its way, if one could be taken.
+            if !self.replica.policy().registrations.admits(&user)
+                && !view.has_live_token(log.log.now())
+            {
+                return Ok(Frame::Done);
+            }
+            // Anyone can make a key, so all strangers share one allowance.
+            self.admit_idle_order(home)?;
         } else if view.accounts.handles().get(&handle) != Some(&user) {
             return Err(Problem::HandleTaken.into());
         }
@@ -160,6 +168,13 @@ impl Server {
             Outcome::Done => Ok(Frame::Done),
             _ => Err(Problem::NotAllowed.into()),
         }
+    }
+
+    /// An order that changes nothing may use a full disk's reserve, a few times.
+    fn admit_idle_order(&self, payer: PublicKey) -> Result<(), Problem> {
+        let space = &self.replica.space;
+        space.has_room(Floor::Members).then_some(()).ok_or_else(|| space.refuse())?;
+        space.admit((GroupId::ZERO, payer), COMMAND_BYTES, IDLE_ORDERS_MAX * COMMAND_BYTES as i64)
     }
 
     /// Commits a user's order, which they gave `after` so many others.

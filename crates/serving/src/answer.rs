@@ -38,8 +38,8 @@ impl From<Unavailable> for Reply {
 }
 
 impl From<ReadError> for Reply {
-    fn from(_: ReadError) -> Self {
-        Problem::Unavailable.into()
+    fn from(error: ReadError) -> Self {
+        if error == ReadError::Lost { Problem::HistoryLost } else { Problem::Unavailable }.into()
     }
 }
 

@@ -197,6 +197,7 @@ export const Problem = variants({
   BadToken: {},
   Overtaken: { place: u64 },
   OlderCopy: {},
+  HistoryLost: {},
 });
 export type Problem = Infer<typeof Problem>;
 

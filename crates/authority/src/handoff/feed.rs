@@ -5,18 +5,18 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use guildhall_copy::Sizes;
 use guildhall_flow::CALL_LIMIT;
 use guildhall_host::Lane;
 use guildhall_machine::{Ancestry, Command, Group, Misdated, NextStep, Taken};
 use guildhall_protocol::{Chain, HandoffOutcome, Hint, StreamId, Time};
 use guildhall_replica::peer::{PeerFrame, PeerRequest};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::courier::{Courier, Failure, Pace, again};
 use super::foretelling::Foreteller;
-use super::relief::Relief;
+use super::relief::{Relief, Searched};
 use super::sender::{REQUESTS_MAX, Sender};
+use super::waits::send_waits;
 use crate::LocalTenure;
 use crate::peers::Peer;
 
@@ -31,7 +31,7 @@ pub(super) struct Feed {
     /// Halved whenever it says that it is busy.
     requests_max: usize,
     /// How far purges have been sent ahead, while it has no room.
-    relieved: Sizes,
+    relieved: Searched,
 }
 
 /// What a standby says that it has.
@@ -43,7 +43,7 @@ pub(super) struct Held {
 
 impl Feed {
     pub fn new(local: LocalTenure, chain: Arc<Chain>, standby: Hint) -> Self {
-        Self { local, chain, standby, requests_max: REQUESTS_MAX, relieved: Sizes::new() }
+        Self { local, chain, standby, requests_max: REQUESTS_MAX, relieved: Searched::new() }
     }
 
     /// `None` if the standby does not answer, or takes no copy now.
@@ -85,7 +85,7 @@ impl Feed {
         sender.is_kept_whole = is_whole;
         let send = async {
             if !is_whole {
-                self.send_bulk(&mut sender, attempt).await?;
+                self.send_bulk(&mut sender, &courier, attempt).await?;
             }
             self.send_cuts(&mut sender, &courier, attempt, on_cut).await
         };
@@ -139,15 +139,32 @@ impl Feed {
         courier.send(&request, Pace::Urgent).await.map(drop)
     }
 
-    /// A first pass may take hours, so purges go ahead of it.
-    async fn send_bulk(&self, sender: &mut Sender, attempt: u64) -> Result<(), Failure> {
+    /// A first pass may take hours, so purges go ahead of it. A spare takes only signed ones.
+    async fn send_bulk(
+        &self,
+        sender: &mut Sender,
+        courier: &Courier,
+        attempt: u64,
+    ) -> Result<(), Failure> {
         let (group, _) = self.cut().await?;
         let foreteller = sender.held().map(|held| Foreteller::new(&group, held));
         let mut foreteller = foreteller.unwrap_or_default();
+        let relieve = async {
+            let (relief, mut searched) =
+                (Relief { local: &self.local, courier, attempt }, Searched::new());
+            loop {
+                sleep(CALL_LIMIT).await;
+                if let Ok((group, _)) = self.cut().await {
+                    // What fails is tried again.
+                    let _ = relief.send(&group, &mut searched).await;
+                }
+            }
+        };
         tokio::select! {
             biased;
             sent = sender.pass(group, NextStep::Wait, true) => sent.map(drop),
             never = foreteller.run(&self.local, attempt, &self.standby) => match never {},
+            () = relieve => unreachable!("it never ends"),
         }
     }
 
@@ -177,7 +194,7 @@ impl Feed {
         attempt: u64,
         mut on_cut: impl FnMut(),
     ) -> Result<Infallible, Failure> {
-        let (mut sent, mut timed) = (None, None);
+        let (mut sent, mut timed) = (None::<Arc<Group>>, None);
         // What the standby was told of the commits' ages, and of the runs that it has.
         let (mut told, mut runs) = (None, None::<Ancestry>);
         loop {
@@ -199,11 +216,15 @@ impl Feed {
                     self.send_dates(courier, attempt, (misdated.clone(), ancestry)).await?;
                 }
                 let then = NextStep::Cut { heads: group.heads_digest(), time, taken };
-                sent = Some(group.clone());
+                let waits = match sent.replace(group.clone()) {
+                    Some(before) => Vec::from_iter(group.unseen_waits(&before, time)),
+                    None => Vec::from_iter(group.waits(time)),
+                };
                 let spent = group.spent_circles(self.local.shard().log.now()).into_iter().next();
                 sender.pass(group.clone(), then, true).await?;
                 sender.finish().await?;
                 sender.is_kept_whole = true;
+                send_waits(&self.local, courier, attempt, &waits).await?;
                 // A former server erases its copy if these cover it, so they follow their commits.
                 if runs.is_none() {
                     let ancestry = runs.insert(group.final_ancestry()).clone();

@@ -100,7 +100,8 @@ impl Foreteller {
     }
 }
 
-/// The target's end. Answers with how much of each row's stream was here before.
+/// The target's end. Answers with how much of each row's stream was here before. A row of no
+/// positions asks where signed purges should begin, which is where a standby's spare ends.
 pub async fn foretold(
     local: &LocalTenure,
     caller: PublicKey,
@@ -114,7 +115,11 @@ pub async fn foretold(
     let _ticket = local.replica().admission.admit(vec![Load::Errands])?;
     let view = local.shard().view();
     let group = receiving(&view, local.id, attempt, caller).ok_or(PeerFrame::No)?;
-    let size = |row: &Foretold| group.streams.get(&row.stream).map_or(0, |stream| stream.size());
+    let size = |row: &Foretold| {
+        let spare = view.groups.get(&local.id.spare()).filter(|_| row.positions.is_empty());
+        let held = spare.into_iter().chain([group]).find_map(|it| it.streams.get(&row.stream));
+        held.map_or(0, |stream| stream.size())
+    };
     let sizes = Vec::from_iter(rows.iter().map(size));
     drop(view);
     if rows.iter().zip(&sizes).any(|(row, size)| row.positions.start < *size && *size <= row.purge)

@@ -8,6 +8,7 @@ mod feed;
 mod feeders;
 mod foretelling;
 mod fragments;
+mod grounds;
 mod import;
 mod later_purges;
 mod mandate;

@@ -1,6 +1,6 @@
-//! Carries slow mode's waits to a handoff's target.
+//! Carries slow mode's waits to a handoff's target, or a standby.
 
-use guildhall_machine::{Command, Group, Outcome, TargetStep, Wait, footprint};
+use guildhall_machine::{Command, Outcome, TargetStep, Wait, footprint};
 use guildhall_protocol::PublicKey;
 use guildhall_replica::peer::{PeerFrame, PeerRequest};
 use guildhall_replica::{Answer, Floor, bad_request};
@@ -13,14 +13,13 @@ use crate::LocalTenure;
 /// In one request, of about 300 KiB.
 const WAITS_MAX: usize = 4096;
 
-/// The source's end, once the target has the commits of `group`.
+/// The source's end, once the target has the commits that began them.
 pub async fn send_waits(
     local: &LocalTenure,
     courier: &Courier,
     attempt: u64,
-    group: &Group,
+    all: &[Wait],
 ) -> Result<(), Failure> {
-    let all = Vec::from_iter(group.waits(group.time(local.shard().log.now())));
     for waits in all.chunks(WAITS_MAX) {
         let request =
             PeerRequest::Waits { tenure: local.id.next(), attempt, waits: waits.to_vec() };

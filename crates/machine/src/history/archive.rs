@@ -1,6 +1,7 @@
 //! One log's stored blocks, and what is cached of them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::future::poll_fn;
 use std::io;
 use std::ops::Range;
@@ -40,6 +41,9 @@ pub enum ReadError {
     /// The disk failed, or the block is damaged and waits for repair.
     #[error("a block cannot be read")]
     Unreadable,
+    /// No other replica has the block either.
+    #[error("a block is lost")]
+    Lost,
 }
 
 #[derive(Clone)]
@@ -84,7 +88,8 @@ pub struct Archive {
     /// Held by whoever writes blocks, so that none changes between being read and being replaced.
     pub(super) writing: Mutex<()>,
     pub(super) batch_bytes: usize,
-    damaged: Mutex<BTreeSet<Key>>,
+    /// Each with whether every fellow has said that it lacks the value too.
+    damaged: Mutex<BTreeMap<Key, bool>>,
     damage_found: AtomicWaker,
     pub(super) holes_written: AtomicU64,
     /// A catch-up has stored blocks that it may still need.
@@ -199,7 +204,8 @@ impl Archive {
     }
 
     pub fn report_damage(&self, key: Key) {
-        if self.damaged.lock().insert(key) {
+        if let Entry::Vacant(new) = self.damaged.lock().entry(key) {
+            new.insert(false);
             tracing::warn!("a stored value is damaged, and will be replaced");
             self.damage_found.wake();
         }
@@ -222,7 +228,16 @@ impl Archive {
     }
 
     pub fn damaged(&self) -> Vec<Key> {
-        self.damaged.lock().iter().copied().collect()
+        self.damaged.lock().keys().copied().collect()
+    }
+
+    pub fn note_lost_everywhere(&self, key: Key, is_so: bool) {
+        self.damaged.lock().entry(key).and_modify(|it| *it = is_so);
+    }
+
+    /// What a reader is told who has met `error` at `key`.
+    pub(super) fn explain(&self, key: Key, error: ReadError) -> ReadError {
+        if self.damaged.lock().get(&key) == Some(&true) { ReadError::Lost } else { error }
     }
 
     pub fn mended(&self, key: Key) {

@@ -47,11 +47,6 @@ pub fn blocks_of(&Positions { start, end }: &Positions) -> Range<u64> {
     if start < end { start / BLOCK_SLOTS..end.div_ceil(BLOCK_SLOTS) } else { 0..0 }
 }
 
-fn with_every_text(slots: Slots) -> Result<Slots, ReadError> {
-    let is_whole = !slots.encoded().any(is_lost);
-    is_whole.then_some(slots).ok_or(ReadError::Unreadable)
-}
-
 impl<'a> Reader<'a> {
     pub fn new(stream: &'a Stream, archive: &'a Archive, reach: Reach) -> Self {
         Self { stream, archive, reach, held: RefCell::default(), ahead: RefCell::default() }
@@ -97,8 +92,8 @@ impl<'a> Reader<'a> {
         if self.reach == Reach::Memory {
             return Err(ReadError::NotInMemory);
         }
-        let block =
-            Arc::new(self.read_ahead(index).map_or_else(|| self.archive.remains(key.0), Ok)?);
+        let block = self.read_ahead(index).map_or_else(|| self.archive.remains(key.0), Ok);
+        let block = Arc::new(block.map_err(|error| self.archive.explain(key.0, error))?);
         // A repair may bring lost texts back.
         if self.reach == Reach::Disk && block.lost_texts() == 0 {
             self.archive.blocks.insert(key, block.clone());
@@ -121,7 +116,9 @@ impl<'a> Reader<'a> {
         &self,
         positions: Positions,
     ) -> impl DoubleEndedIterator<Item = Result<Slots, ReadError>> {
-        self.bare_pieces(positions).map(|piece| piece.and_then(with_every_text))
+        let blocks = blocks_of(&positions);
+        self.expect(blocks.clone());
+        blocks.map(move |index| self.piece(index, &positions))
     }
 
     /// The same, for a caller who needs no message's text. A lost one looks withheld.
@@ -141,7 +138,10 @@ impl<'a> Reader<'a> {
 
     /// The part of `positions` that lies in one block.
     pub(super) fn piece(&self, index: u64, positions: &Positions) -> Result<Slots, ReadError> {
-        self.bare_piece(index, positions).and_then(with_every_text)
+        let (slots, key) =
+            (self.bare_piece(index, positions)?, Key { space: self.stream.space, index });
+        let is_whole = !slots.encoded().any(is_lost);
+        is_whole.then_some(slots).ok_or_else(|| self.archive.explain(key, ReadError::Unreadable))
     }
 
     fn bare_piece(&self, index: u64, positions: &Positions) -> Result<Slots, ReadError> {

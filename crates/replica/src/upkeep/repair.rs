@@ -85,7 +85,11 @@ pub async fn repair(state: Arc<ShardState>) {
         archive.until_damaged().await;
         let (mut is_unmended, mut uncopied) = (false, Vec::new());
         for key in archive.damaged() {
-            match replace(&state, key).await {
+            let (replaced, shared) = (replace(&state, key).await, state.clone());
+            let is_lost = replaced == Replaced::NoCopy
+                && state.host.threads.bulk(move || shared.archive.is_lost(key)).await;
+            archive.note_lost_everywhere(key, is_lost);
+            match replaced {
                 Replaced::Yes => archive.mended(key),
                 Replaced::Later => {}
                 Replaced::NoCopy | Replaced::Unanswered => uncopied.push(key),

@@ -1,70 +1,80 @@
-//! What a standby that has fallen behind still does not get.
+//! What still leaves a standby behind, or takes from it.
 
-use guildhall_protocol::{Policy, Rule, Setting};
+use guildhall_host::Route;
+use guildhall_protocol::{Card, Policy};
+use guildhall_server::peers::{Heard, PeerFrame, PeerRequest, TenureId};
 
 use crate::harness::*;
 use crate::stage::*;
 
-async fn scene_with_standby_of(mib: u64) -> (Scene, Site) {
-    let (scene, config) = (Scene::new(Policy::Full).await, config("standby", 3));
-    config.replicas.iter().for_each(|it| scene.world.node(it).disk().set_capacity("/", mib << 20));
-    let standby = scene.site_with(config).await;
-    scene.owner.set_standby(Some(&standby.hint())).await.unwrap();
-    sleep(seconds(2)).await;
-    assert!(standby.is_in_phase("standby: following"));
-    (scene, standby)
+async fn is_level(scene: &Scene) -> bool {
+    scene.owner.standby().await.unwrap().unwrap().lag.is_some_and(|lag| lag < seconds(30))
 }
 
 #[test]
-#[should_panic(expected = "K935: the standby keeps the text")]
-fn a_standby_with_no_room_for_a_second_copy_takes_purges_after_a_burst() {
+#[should_panic(expected = "K935: the standby stays behind")]
+fn a_standby_with_room_for_one_copy_catches_up_after_a_burst() {
     run(async {
-        let (scene, standby) = scene_with_standby_of(64).await;
-        let secret = scene.say("SECRET").await;
-        sleep(seconds(2)).await;
-        part(&scene, &scene.first, &standby);
-        sleep(seconds(60)).await;
-        scene.repeat(scene.stream, &"x".repeat(50_000), 1000).await;
-        scene.owner.retract(scene.stream, secret).await.unwrap();
-        scene.world.heal();
-        sleep(seconds(180)).await;
-        assert!(standby.files_with(b"SECRET").is_empty(), "K935: the standby keeps the text");
-    });
-}
-
-#[test]
-#[should_panic(expected = "K936: the standby keeps the text")]
-fn a_full_standby_follows_a_retention_that_is_set_afterwards() {
-    run(async {
-        let (scene, standby) = scene_with_standby_of(40).await;
-        scene.say("SECRET").await;
-        for _ in 0..35 {
+        let (scene, standby) = scene_with_standby_of(112).await;
+        for _ in 0..30 {
             sleep(seconds(1)).await;
             scene.repeat(scene.stream, &"x".repeat(50_000), 20).await;
         }
-        scene.owner.set(scene.stream, Setting::RetentionS(Some(10))).await.unwrap();
-        sleep(seconds(240)).await;
-        assert_eq!(scene.first.files_with(b"SECRET"), []);
-        assert!(standby.files_with(b"SECRET").is_empty(), "K936: the standby keeps the text");
+        sleep(seconds(60)).await;
+        assert!(is_level(&scene).await);
+        part(&scene, &scene.first, &standby);
+        sleep(seconds(60)).await;
+        scene.repeat(scene.stream, &"x".repeat(50_000), 360).await;
+        scene.world.heal();
+        sleep(seconds(180)).await;
+        assert!(is_level(&scene).await, "K935: the standby stays behind");
     });
 }
 
 #[test]
-#[should_panic(expected = "K937: the post is saved")]
-fn the_wait_after_a_message_that_the_standby_never_had_outlasts_a_rescue() {
+#[should_panic(expected = "K633: the standby stays behind")]
+fn a_standby_whose_disks_went_back_catches_up_with_a_source_that_has_none_of_its_ticks() {
     run(async {
         let (scene, standby) = scene_with_standby_of(256).await;
-        let home = scene.home("home").await;
-        let (user, stream) = (scene.resident(&home).await, scene.stream);
-        scene.join(&user).await;
-        scene.owner.write(stream, Rule::SlowS(3600).into()).await.unwrap();
+        let circle = scene.owner.create_circle("brief", Policy::Full).await.unwrap();
+        sleep(seconds(2)).await;
+        let snapshot = standby.back_up();
+        scene.owner.leave(circle).await.unwrap();
+        sleep(seconds(360)).await;
         standby.crash_all();
-        let first = user.group.send_text(stream, "one").await.unwrap().position();
-        user.group.retract(stream, first).await.unwrap();
-        standby.start_all().await;
-        sleep(seconds(60)).await;
+        let _third = scene.hand_off("third").await;
         scene.first.crash_all();
-        scene.owner.rescue(None).await.unwrap();
-        assert!(user.group.send_text(stream, "two").await.is_err(), "K937: the post is saved");
+        standby.restore(&snapshot).await;
+        sleep(seconds(180)).await;
+        assert!(is_level(&scene).await, "K633: the standby stays behind");
+    });
+}
+
+#[test]
+#[should_panic(expected = "K633: the standby has dropped the circle")]
+fn a_restored_standby_drops_no_circle_on_its_sources_bare_word() {
+    run(async {
+        let (scene, standby) = scene_with_standby_of(256).await;
+        let circle = scene.owner.create_circle("in use", Policy::Full).await.unwrap();
+        scene.owner.send_text(circle, "KEPT").await.unwrap();
+        sleep(seconds(2)).await;
+        let (chain, keeper) =
+            (scene.owner.locate().await.unwrap(), Keeper::new(&scene.world, "keeper", &standby));
+        keeper.back_up().await.unwrap();
+        scene.first.crash_all();
+        keeper.restore(&standby, &[0]).await;
+        let wire = scene.wire(Some(scene.first.key()));
+        let ask = async |request: PeerRequest| {
+            Heard::from_prefixed(&wire.raw((&standby, 0), Route::Server, request.to_bytes()).await)
+        };
+        let card = Card { hint: scene.first.hint(), serial: 0, name: "first".into(), web: None };
+        let (records, source) = (chain.records().to_vec(), scene.first.config.key.sign(card));
+        let answer = ask(PeerRequest::Follow { group: chain.group(), records, source }).await;
+        let Some(Heard::Peer(PeerFrame::Following { attempt, .. })) = answer else { panic!() };
+        let tenure = TenureId::current(&chain).next();
+        ask(PeerRequest::Erased { tenure, attempt, circles: vec![circle] }).await;
+        sleep(seconds(60)).await;
+        let is_kept = !standby.files_with(b"KEPT").is_empty();
+        assert!(is_kept, "K633: the standby has dropped the circle");
     });
 }

@@ -30,6 +30,17 @@ pub async fn scene_on_disks_of(mib: u64) -> Scene {
     scene_with(config("first", 3), disks).await
 }
 
+/// A group whose standby is whole, on disks of so many MiB.
+pub async fn scene_with_standby_of(mib: u64) -> (Scene, Site) {
+    let (scene, config) = (Scene::new(Policy::Full).await, config("standby", 3));
+    config.replicas.iter().for_each(|it| scene.world.node(it).disk().set_capacity("/", mib << 20));
+    let standby = scene.site_with(config).await;
+    scene.owner.set_standby(Some(&standby.hint())).await.unwrap();
+    sleep(seconds(2)).await;
+    assert!(standby.is_in_phase("standby: following"));
+    (scene, standby)
+}
+
 pub fn link_of(bits_per_s: u64) -> Uplink {
     Uplink { bits_per_s: Some(bits_per_s), ..Uplink::default() }
 }

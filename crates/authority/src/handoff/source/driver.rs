@@ -262,7 +262,8 @@ impl Driver {
 
     /// Also with no dates to tell, or the target would take a delay of the seals for a lead of its own.
     async fn send_dates(&self, target_lead_s: u32) -> Result<Done, Failure> {
-        send_waits(&self.local, &self.courier, self.number, &self.group).await?;
+        let waits = Vec::from_iter(self.group.waits(self.group.time(self.local.shard().log.now())));
+        send_waits(&self.local, &self.courier, self.number, &waits).await?;
         let mut misdated = self.group.tenure.dating.misdated(&self.local.shard().misdated());
         misdated.extend((target_lead_s > 0).then(|| Misdated::everything(target_lead_s)));
         let (tenure, attempt) = (self.local.id.next(), self.number);

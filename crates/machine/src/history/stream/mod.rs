@@ -239,11 +239,11 @@ impl Stream {
     }
 
     /// What `slot`, a later commit whose signatures hold, purges here. Nothing, unless its author may
-    /// do that as the stream stands.
+    /// do that as the stream stands, or would after those of the signed `grounds` that it could take.
     pub fn purged_by(
         &self,
         chain: &Chain,
-        slot: &Slot,
+        (grounds, slot): (&[Slot], &Slot),
         archive: &Archive,
         reach: Reach,
     ) -> Result<Vec<Positions>, ReadError> {
@@ -251,7 +251,13 @@ impl Stream {
         let Some(part) = part else { return Ok(Vec::new()) };
         let cites = Vec::from_iter(part.content.cites().filter(|at| *at < self.size()));
         let cited = Reader::new(self, archive, reach).facts_at(&cites)?.into_values().next();
-        let is_allowed = self.ledger.allows(chain, &part, slot.time(), cited);
+        let (mut ledger, (group, id)) = (self.ledger.clone(), self.names());
+        for ground in grounds {
+            if let Slot::Full { time, entry, .. } = ground {
+                let _ = ledger.commit(chain, entry.clone(), &entry.hashes(group, id), *time, None);
+            }
+        }
+        let is_allowed = ledger.allows(chain, &part, slot.time(), cited);
         Ok(if is_allowed { part.content.purged().into_owned() } else { Vec::new() })
     }
 

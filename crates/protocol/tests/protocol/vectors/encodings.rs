@@ -155,6 +155,7 @@ fn frames() -> Vec<Frame> {
         Problem::BadToken,
         Problem::Overtaken { place: 7 },
         Problem::OlderCopy,
+        Problem::HistoryLost,
         Problem::BadRequest("why".into()),
     ];
     let answered = [

@@ -45,7 +45,7 @@ async fn send(group: &Group, stream: StreamId, count: usize) -> Result<u64, Erro
 }
 
 /// Writes until the server has been full for ten seconds. Returns the last position.
-async fn fill(group: &Group, stream: StreamId, count: usize) -> u64 {
+pub async fn fill(group: &Group, stream: StreamId, count: usize) -> u64 {
     let (mut last, mut is_rested) = (0, false);
     for _ in 0..600 {
         let began = Instant::now();

@@ -1,6 +1,7 @@
 //! A server goes on from its one surviving disk, and loses no more than that disk lacks.
 
-use guildhall_protocol::{Content, Policy, Setting, StreamId};
+use guildhall_client::{Direction, Error};
+use guildhall_protocol::{Content, Policy, Problem, Setting, StreamId};
 use guildhall_server::{Config, Salvaged};
 
 use crate::harness::*;
@@ -331,4 +332,22 @@ fn a_salvaged_server_blocks_just_those_that_it_lists() {
             assert_eq!([row.blocked_since.is_some(), is_refused], [is_blocked; 2]);
         });
     }
+}
+
+#[test]
+fn a_block_of_which_nothing_remains_is_not_called_an_outage() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        scene.chatter(200).await;
+        scene.trim_log().await;
+        // Both the second block and its skeleton open with this.
+        let previous = history(&scene.owner, scene.stream).await[63].id();
+        scene.first.crash_all();
+        scene.first.rot_each(2, &previous.0);
+        go_on_from(&scene.first, 2).await;
+        scene.say("the group goes on").await;
+        let read = scene.owner.pages(scene.stream, 64..128, Direction::Forwards, 64).next().await;
+        let error = read.map(drop).unwrap_err();
+        assert!(matches!(error, Error::Declined { problem: Problem::HistoryLost, .. }), "{error}");
+    });
 }

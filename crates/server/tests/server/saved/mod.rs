@@ -10,6 +10,7 @@ mod failed_rescues;
 pub mod far_refills;
 pub mod feeds;
 pub mod full_disks;
+mod full_standbys;
 mod kept_copies;
 pub mod lagging_replicas;
 mod lagging_standbys;

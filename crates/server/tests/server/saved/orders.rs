@@ -4,7 +4,9 @@ use guildhall_protocol::{Frame, Policy, Problem, Registration, Request, Unregist
 use guildhall_server::Config;
 use guildhall_server::admin::{AdminError, token_digest};
 
+use super::full_disks::fill;
 use crate::harness::*;
+use crate::stage::scene_on_disks_of;
 
 #[test]
 fn a_users_late_request_neither_closes_a_new_account_nor_opens_a_closed_one() {
@@ -78,7 +80,6 @@ fn an_operators_late_order_undoes_no_later_one_whether_or_not_it_was_carried_out
 }
 
 #[test]
-#[should_panic(expected = "K744: a late registration")]
 fn a_closing_that_finds_no_account_shuts_out_an_earlier_registration() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
@@ -88,6 +89,22 @@ fn a_closing_that_finds_no_account_shuts_out_an_earlier_registration() {
         assert_eq!(wire.call((site, 0), &Request::Unregister(key.sign(word))).await, Frame::Done);
         let first = Registration { user, home, handle: "late".into(), certificate: None, place: 0 };
         wire.call((site, 0), &Request::Register(key.sign(first))).await;
-        assert!(site.status(0).accounts == 0, "K744: a late registration has opened the account");
+        assert!(site.status(0).accounts == 0, "a late registration has opened the account");
+    });
+}
+
+#[test]
+fn a_repeated_registration_on_a_full_disk_shuts_out_an_earlier_closing() {
+    run(async {
+        let scene = scene_on_disks_of(32).await;
+        let (site, wire) = (&scene.first, scene.wire(None));
+        let User { key, id: user, group, .. } = scene.resident(site).await;
+        fill(&scene.owner, scene.stream, 4).await;
+        assert!(site.statuses().iter().all(|status| status.disk.is_full));
+        let handle = format!("{user:.12}");
+        group.client().register(&handle).await.unwrap();
+        let word = Unregistration { user, home: site.key(), handle, place: 1 };
+        wire.call((site, 0), &Request::Unregister(key.sign(word))).await;
+        assert_eq!(site.status(0).accounts, 1);
     });
 }
