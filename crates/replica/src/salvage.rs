@@ -14,7 +14,7 @@ use crate::{Config, OpenError};
 #[serde(rename_all = "snake_case", tag = "finding")]
 #[allow(missing_docs)]
 pub enum Salvaged {
-    /// A changed byte has been put right.
+    /// A file has been put right, by its checksum or from its copy.
     Mended { log: u8, file: String },
     /// A file of history is gone. Each group's reopening lists any texts that this has cost.
     LostFile { log: u8, file: String },

@@ -16,6 +16,8 @@ use crate::pack::PackId;
 use crate::{Life, StoreError};
 
 pub const MANIFEST: &str = "manifest";
+/// Only a salvage reads it.
+const MANIFEST_COPY: &str = "manifest.copy";
 const MANIFEST_DRAFT: &str = "manifest.draft";
 /// Begins the name of an empty file in a separate sealed directory. The rest is the `next_number` of
 /// the last manifest that added a pack there.
@@ -206,7 +208,15 @@ impl Files {
     }
 
     pub fn read_manifest(&self) -> Result<Option<Manifest>, StoreError> {
-        let Some(file) = if_found(self.disk.open(&self.path(MANIFEST)))? else { return Ok(None) };
+        self.read_manifest_in(MANIFEST)
+    }
+
+    pub fn read_manifests_copy(&self) -> Result<Option<Manifest>, StoreError> {
+        self.read_manifest_in(MANIFEST_COPY)
+    }
+
+    fn read_manifest_in(&self, name: &str) -> Result<Option<Manifest>, StoreError> {
+        let Some(file) = if_found(self.disk.open(&self.path(name)))? else { return Ok(None) };
         let size = file.size()?;
         if size > MANIFEST_BYTES_MAX {
             return Err(StoreError::Damaged("the manifest is too large".into()));
@@ -218,18 +228,32 @@ impl Files {
 
     /// Writes the next manifest beside the present one. This changes nothing yet.
     pub fn draft_manifest(&self, manifest: &Manifest) -> io::Result<()> {
+        self.write_manifest_in(MANIFEST_DRAFT, manifest)
+    }
+
+    /// Stores the adopted `manifest` a second time. A backup keeps its own copies.
+    pub fn copy_manifest(&self, manifest: &Manifest) -> io::Result<()> {
+        if self.flaws.is_some() {
+            return Ok(());
+        }
+        self.write_manifest_in(MANIFEST_COPY, manifest)?;
+        self.disk.sync_dir(&self.directories[0])
+    }
+
+    fn write_manifest_in(&self, name: &str, manifest: &Manifest) -> io::Result<()> {
         let bytes = manifest.encode()?;
         if bytes.len() as u64 > MANIFEST_BYTES_MAX {
             return Err(ErrorKind::FileTooLarge.into());
         }
-        self.remove_draft()?;
-        let file = self.disk.create(&self.path(MANIFEST_DRAFT))?;
+        if_found(self.disk.remove(&self.path(name)))?;
+        let file = self.disk.create(&self.path(name))?;
         file.append(&bytes)?;
         file.sync()
     }
 
     /// Makes the draft the manifest. After an error either one may be in force.
     pub fn adopt_draft(&self) -> io::Result<()> {
+        if_found(self.disk.remove(&self.path(MANIFEST_COPY)))?;
         self.disk.rename(&self.path(MANIFEST_DRAFT), &self.path(MANIFEST))?;
         self.disk.sync_dir(&self.directories[0])
     }
@@ -249,7 +273,7 @@ impl Files {
 
 /// Whether a file of that name is one of a store's. None is written again, so hard links clone them.
 pub fn is_part(name: &str) -> bool {
-    [MANIFEST, MANIFEST_DRAFT].contains(&name)
+    [MANIFEST, MANIFEST_COPY, MANIFEST_DRAFT].contains(&name)
         || is_note(name)
         || PackId::from_file_name(name).is_some()
 }

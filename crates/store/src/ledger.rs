@@ -114,6 +114,8 @@ impl Ledger {
             self.in_doubt = true;
             files.adopt_draft()?;
             self.in_doubt = false;
+            // The change is made whatever becomes of this, and an erasure must not wait for room.
+            let _ = files.copy_manifest(&next);
         }
         let is_new =
             |id: &PackId| id.life() != Life::Changing && !self.manifest.packs.contains_key(id);

@@ -1,5 +1,5 @@
 //! Makes a damaged store open again. One changed byte in the manifest or in a pack's table is put
-//! right by its checksum.
+//! right by its checksum. A manifest that is past that comes back from its copy.
 //!
 //! Wider damage passes for such a byte with a chance of one in 17 million for each byte of the frame.
 //! Even then no wrong value is read, since each value's own checksum covers its key and its pack.
@@ -26,6 +26,13 @@ impl PackStore {
         let (files, mut mended) =
             (Files::new(disk.clone(), directory, sealed_directory, 0)?, Vec::new());
         mended.extend(mend_file(&*disk, (directory, MANIFEST), u64::MAX)?.then(|| MANIFEST.into()));
+        let is_lost =
+            files.read_manifest().map_or_else(|error| error.is_damage(), |it| it.is_none());
+        if is_lost && let Ok(Some(copy)) = files.read_manifests_copy() {
+            files.draft_manifest(&copy)?;
+            files.adopt_draft()?;
+            mended.push(MANIFEST.into());
+        }
         for (id, listing) in files.read_manifest()?.unwrap_or_default().packs {
             for directory in [directory, sealed_directory] {
                 let (name, frame_bytes) = (id.file_name(), listing.shape.table_bytes.into());

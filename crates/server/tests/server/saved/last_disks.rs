@@ -351,3 +351,19 @@ fn a_block_of_which_nothing_remains_is_not_called_an_outage() {
         assert!(matches!(error, Error::Declined { problem: Problem::HistoryLost, .. }), "{error}");
     });
 }
+
+#[test]
+fn a_last_disk_opens_without_its_manifest() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let said = say_many(&scene, 200, "a", 0).await;
+        scene.trim_log().await;
+        scene.first.crash_all();
+        let mut image = scene.first.back_up().remove(2);
+        image.files.retain(|path, _| !path.ends_with("manifest"));
+        scene.first.node(2).disk().restore(&image);
+        assert!(matches!(salvage(&scene.first, 2).unwrap()[..], [Salvaged::Mended { .. }]));
+        go_on_from(&scene.first, 2).await;
+        assert_eq!(check_whole(&scene, scene.stream).await, said);
+    });
+}
