@@ -215,6 +215,12 @@ impl Files {
         self.read_manifest_in(MANIFEST_COPY)
     }
 
+    /// Whether `manifest` reads back, and its copy too.
+    pub fn has_manifest(&self, manifest: &Manifest) -> bool {
+        let is_in = |name| self.read_manifest_in(name).ok().flatten().as_ref() == Some(manifest);
+        is_in(MANIFEST) && (self.flaws.is_some() || is_in(MANIFEST_COPY))
+    }
+
     fn read_manifest_in(&self, name: &str) -> Result<Option<Manifest>, StoreError> {
         let Some(file) = if_found(self.disk.open(&self.path(name)))? else { return Ok(None) };
         let size = file.size()?;

@@ -444,7 +444,7 @@ impl Store for PackStore {
     fn check(&self) -> Result<Vec<Key>, StoreError> {
         {
             let mut ledger = self.ledger.lock();
-            if self.files.read_manifest().ok().flatten().as_ref() != Some(ledger.manifest()) {
+            if !self.files.has_manifest(ledger.manifest()) {
                 tracing::warn!("the store's manifest does not read back; writing it again");
                 ledger.restate(&self.files)?;
             }

@@ -79,7 +79,16 @@ fn damage_each_file(variants: impl Fn(&[u8]) -> Vec<Option<Vec<u8>>>) {
                 let mut image = image.clone();
                 image.files.remove(path);
                 image.files.extend(variant.map(|bytes| (path.clone(), bytes)));
-                assert!(reports_damage(&image, &model) || !all_live, "{path:?}, variant {number}");
+                let is_noticed = reports_damage(&image, &model) || !all_live;
+                if path.ends_with("manifest.copy") {
+                    // It costs nothing, so the check mends it and reports no value.
+                    let disk = MemoryDisk::new(0);
+                    disk.restore(&image);
+                    assert_eq!(open(&disk).unwrap().check().unwrap(), []);
+                    assert_eq!(disk.image().files[path], *bytes, "variant {number}");
+                } else {
+                    assert!(is_noticed, "{path:?}, variant {number}");
+                }
             }
         }
     }
