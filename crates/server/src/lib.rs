@@ -20,6 +20,7 @@ mod failed_calls;
 mod front;
 mod fronts;
 mod latency;
+mod levelling;
 mod markers;
 mod operate;
 mod server;

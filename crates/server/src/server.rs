@@ -79,7 +79,7 @@ impl Server {
             (AtomicBool::new(false), Arc::<Mutex<Witnessed>>::default());
         replica.spawn(save_ticks(replica.shards[0].clone(), unsaved_ticks.clone()));
         for log in 1..replica.shards.len() {
-            replica.spawn(crate::admin::level_rulings(replica.clone(), log));
+            replica.spawn(crate::levelling::level_rulings(replica.clone(), log));
         }
         let vouched_at = Mutex::default();
         Ok(Arc::new(Self {

@@ -1,6 +1,5 @@
 //! What an operator sees and decides of accounts, groups and tokens.
 
-mod levelling;
 mod lists;
 mod page;
 mod rows;
@@ -16,7 +15,6 @@ use guildhall_protocol::{GroupId, Hash, PublicKey};
 use guildhall_replica::Shard;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::levelling::level_rulings;
 use self::lists::Census;
 pub use self::page::{Cursor, Page, Paging};
 pub use self::rows::{AccountRow, GroupRow, TokenRow, WriterRow};
