@@ -173,7 +173,6 @@ impl Server {
     /// An order that changes nothing may use a full disk's reserve, a few times.
     fn admit_idle_order(&self, payer: PublicKey) -> Result<(), Problem> {
         let space = &self.replica.space;
-        space.has_room(Floor::Members).then_some(()).ok_or_else(|| space.refuse())?;
         space.admit((GroupId::ZERO, payer), COMMAND_BYTES, IDLE_ORDERS_MAX * COMMAND_BYTES as i64)
     }
 
