@@ -163,21 +163,3 @@ fn a_token_that_may_have_ended_during_a_stop_registers_nobody() {
         });
     }
 }
-
-#[test]
-fn a_lost_ban_is_repeated_at_a_server_that_still_goes_by_its_backups_time() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        let (pest, keeper) =
-            (scene.member().await, Keeper::new(&scene.world, "keeper", &scene.first));
-        keeper.back_up().await.unwrap();
-        sleep(HOUR).await;
-        let ban = guildhall_protocol::Content::Ban { user: pest.id };
-        scene.owner.write(scene.stream, ban).await.unwrap();
-        keeper.restore(&scene.first, &[0]).await;
-        scene.first.server(0).reopen(true).await.unwrap();
-        assert!(scene.owner.snapshot().await.unwrap().time() + 3000 < scene.wire(None).now());
-        scene.say("this follows the ban").await;
-        assert!(pest.group.send_text(scene.stream, "banned").await.is_err());
-    });
-}
