@@ -27,3 +27,5 @@ The tester of the handoff's third fixes, a model, read that with over 256 waitin
 
 Names are forgotten only while a batch is taken, never during a lookup. So paging begins once for each batch of over 256 authors, however many changes it has, and always ends. For 60,000 members that is at most 15 pages,
 where asking for 257 to 1,024 authors takes 33 to 128 round trips. But pages are far more bytes, so on a slow link a light tail of such a group may still fall behind. That has not been measured.
+
+The lead is gone: names are now asked for by key, and the roster is not paged for them.

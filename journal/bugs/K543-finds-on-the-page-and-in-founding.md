@@ -7,7 +7,7 @@
 | K543 | A founding with full history that was finished from a stored charter, as the manual says, hid its history from newcomers. | `create` had a default of its own. It now reads the policy from the charter. |
 | K544 | A direction override in a member's or a circle's name turned it around, also in the tab's title. | Three places changed text in place, past `quoted`. The test now searches the whole document. |
 | K545 | After an upgrade from 0.4.0, every message since the user's join was unread, and each stream opened up to 1,000 messages back. | That release kept no markers. What it had delivered now counts as read. |
-| K546 | After one tab replaced the key, another had its messages refused, and told the user to restore from the phrase. | A tab reads the key once. It now reloads when another stores a different one, which drops its drafts. |
+| K546 | After one tab replaced the key, another had its messages refused, and told the user to restore from the phrase. | A tab reads the key once. It now reloads when another stores a different one. Its drafts outlast that since K795. |
 | K547 | With `WebTransport`, `standby()` had no address to call. | Hints have no web address. It now takes the server, as `rescue` does. |
 
 Smaller: a loss that was declared while the page was closed had no banner. A page that was hosted apart told users to write its own name beside their phrase, and not their home's.

@@ -25,3 +25,4 @@ Rust's `Group::member` gives positions in a bare `Member`. It first gave a `Plac
 **Costs.** A listing that is the first call after a loss makes one more request. A roster after a loss is hashed twice.
 
 **Tests.** `rows_have_the_positions_of_the_receipts`, `listings_give_the_positions_of_the_receipts` and `lost-stays.test.ts`.
+What is left is an expected failure in `known/positions.rs`.

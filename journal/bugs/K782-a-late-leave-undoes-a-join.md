@@ -8,3 +8,5 @@
 [One record of writes](../decisions/one-record-of-writes.md) has the options and the costs.
 
 **Tests.** `record::a_leave_with_no_answer_…`. In TypeScript, `repeats.test.ts`.
+
+**Open across devices,** as an expected failure in `known/late_leaves.rs`. Every repeated join would have to commit, and in a circle no entry but a leave ends a turn. That was not built.

@@ -2,8 +2,9 @@
 
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
+import { Requester } from "../src/client/requester.js";
 import { type Client, type Group, parseHint, textOf } from "../src/index.js";
-import { device, joining } from "./devices.js";
+import { device, joining, repeatAll, said, shown } from "./devices.js";
 import { cluster } from "./running.js";
 
 async function news(group: Group): Promise<string[]> {
@@ -16,12 +17,16 @@ async function news(group: Group): Promise<string[]> {
   return texts;
 }
 
+async function founder(context: TestContext, handle: string): Promise<Group> {
+  const found = (client: Client) =>
+    client.register(handle).then(() => client.found(parseHint(cluster.ember), "Guild", "Full"));
+  return (await device(context, found, { home: parseHint(cluster.hearth) })).start();
+}
+
 const hear = (group: Group) => group.snapshot().then(() => group.persist());
 
 test("two processes on one store", { timeout: 300_000 }, async (context: TestContext) => {
-  const found = (client: Client) =>
-    client.register("founder").then(() => client.found(parseHint(cluster.ember), "Guild", "Full"));
-  const owner = await (await device(context, found, { home: parseHint(cluster.hearth) })).start();
+  const owner = await founder(context, "shared");
   const pair = async () => {
     const { start } = await device(context, joining(await owner.invite()));
     return { start, reader: await start(), script: await start() };
@@ -50,4 +55,36 @@ test("two processes on one store", { timeout: 300_000 }, async (context: TestCon
     await idle.script.persist();
     assert.deepEqual(await idle.start().then(news), []);
   });
+});
+
+test("a retraction finds a text whose repeat landed with no receipt", { timeout: 300_000 }, async (context) => {
+  const [owner, { submit }] = [await founder(context, "unreceipted"), Requester.prototype];
+  const guest = async (text: string) => ({ text, ...(await device(context, joining(await owner.invite()))) });
+  const [byRepeat, byFirst] = [await guest("by its repeat"), await guest("by its first place")];
+  const retract = async ({ text, start }: typeof byFirst) => {
+    const [group, texts] = [await start(), await shown(owner)];
+    await group.retract(owner.id, texts.find((it) => it.text === text)?.position ?? assert.fail());
+    await group.persist();
+  };
+  const empty = await cluster.backUpEmber();
+  for (const { text, start } of [byRepeat, byFirst])
+    await start().then((group) => group.sendText(owner.id, text).then(() => group.persist()));
+  const first = await cluster.backUpEmber();
+  await empty();
+  for (const { start } of [byRepeat, byFirst]) {
+    const doomed = await start();
+    const crash = function (this: Requester, ...all: Parameters<typeof submit>) {
+      doomed.life.updates = 0;
+      return submit.apply(this, all);
+    };
+    context.mock.method(Requester.prototype, "submit", crash, { times: 1 });
+    await assert.rejects(repeatAll(doomed), /crashed/);
+  }
+  const repeated = await cluster.backUpEmber();
+  await retract(byRepeat).then(() => first());
+  await byRepeat.start().then(repeatAll);
+  const before = await said(owner);
+  await retract(byFirst).then(() => repeated());
+  await byFirst.start().then(repeatAll);
+  assert.deepEqual([before, await said(owner)], [[byFirst.text], [byRepeat.text]]);
 });

@@ -1,9 +1,10 @@
 // Each write keeps its place, and a repeat lands once and undoes nothing that came later, on real servers.
 
 import assert from "node:assert/strict";
-import { type TestContext, test } from "node:test";
+import { mock, type TestContext, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { Requester } from "../src/client/requester.js";
+import type { GroupParts } from "../src/client/session.js";
 import {
   Full,
   type Group,
@@ -141,6 +142,16 @@ const STORIES: Record<string, (scene: Awaited<ReturnType<typeof guild>>) => Asyn
     await repeatAll(owner);
     assert.deepEqual((await member.snapshot()).streams, []);
     (await member.join(parseLink(link))).close();
+  },
+  async *"so does one whose lifting had no answer"({ owner, member, id, user }) {
+    yield;
+    await owner.ban(id, user);
+    const { requester } = Reflect.get(owner, "parts") as GroupParts;
+    mock.method(requester, "submit", () => Promise.reject(new Unreachable([])), { times: 1 });
+    await assert.rejects(owner.unban(id, user));
+    yield;
+    await repeatAll(owner);
+    assert.deepEqual((await member.snapshot()).streams.length, 0);
   },
   async *"a kick that finds nobody stays listed, and follows the lost join"({ owner, id, say, newcomer }) {
     yield;

@@ -4,7 +4,7 @@
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
 import { type TestContext, test } from "node:test";
-import { type Client, parseHint, parseLink, Refused } from "../src/index.js";
+import { type Client, NotRetracted, parseHint, parseLink, Refused } from "../src/index.js";
 import { type Device, device, idle, joining, type Process, repeatAll, said, shown } from "./devices.js";
 import { cluster } from "./running.js";
 
@@ -46,8 +46,13 @@ async function play(context: TestContext, seed: number) {
     },
     async (at) => {
       const last = (await shown(founder.client.restore(blank))).at(-1);
-      if (last) await writers[at].retract(id, last.position);
-      for (const kind of ["plain", "outbox"] as const) model[kind] = model[kind].filter((it) => it !== last?.text);
+      if (!last) return;
+      await writers[at].retract(id, last.position).catch((error: unknown) => {
+        // An outbox may just have repeated its lost retraction.
+        assert.deepEqual(error, new NotRetracted(last.position, "Withheld"));
+        assert.ok(![...model.plain, ...model.outbox].includes(last.text), `seed ${seed}`);
+      });
+      for (const kind of ["plain", "outbox"] as const) model[kind] = model[kind].filter((it) => it !== last.text);
     },
     async (at) => {
       const kind = below(2) === 0 ? "Ban" : "Unban";

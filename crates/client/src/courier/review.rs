@@ -114,7 +114,12 @@ impl Courier<'_> {
                     continue;
                 };
                 if item.is_moot || item.meant().is_none() || record.may_be_overruled(&item) {
-                    record.change(&item, |it| (it.status, it.is_moot) = (Status::Lost, true));
+                    record.change(&item, |it| {
+                        it.overrule();
+                        if it.is_moot {
+                            it.status = Status::Lost;
+                        }
+                    });
                     continue;
                 }
                 let is_whole = match (&shown, item.meant()) {
@@ -156,9 +161,17 @@ impl Courier<'_> {
             Vec::from_iter(lost.filter(|_| queue.iter().any(|it| it.is_plain)).cloned())
         });
         sought.extend_from_slice(queue);
-        let start = |it: &Arc<Outgoing>| match group.writes().searched.get(&it.author_hash) {
-            Some(&(at, of, next)) if (at, of) == (breaks, stream) => next,
-            _ => it.since,
+        let start = |it: &Arc<Outgoing>| {
+            let writes = group.writes();
+            // The text to retract may survive only where it landed with no receipt.
+            let text = it
+                .addressed
+                .as_ref()
+                .and_then(|it| writes.record.retracted_by(&it.entry)?.unanswered);
+            match writes.searched.get(&it.author_hash) {
+                Some(&(at, of, next)) if (at, of) == (breaks, stream) => next,
+                _ => text.map_or(it.since, |head| head.min(it.since)),
+            }
         };
         let mut next = sought.iter().map(start).min().unwrap_or(0);
         let has_landed = sought.iter().any(|it| !it.landings.is_empty());

@@ -68,6 +68,7 @@ impl Courier<'_> {
         let numbering = group.reader().losses.numbering(stream);
         // An older numbering knows nothing of the latest positions.
         let is_shown = chain.as_ref().is_some_and(|it| numbering.is_under(it.current()));
+        let retracted = group.writes().record.retracted_by(&entry).cloned();
         match &mut entry.content {
             Content::Purge { ranges } if is_shown && !numbering.is_plain() => {
                 *ranges = group.survivors(stream, ranges).await?;
@@ -76,7 +77,9 @@ impl Courier<'_> {
                 }
             }
             Content::Retract { position, .. } if is_shown && !numbering.has(*position) => {
-                let moved = group.writes().record.moved(stream, *position, &numbering);
+                let moved = retracted.and_then(|it| {
+                    it.landings.iter().map(|at| at.position).find(|at| numbering.has(*at))
+                });
                 let Some(moved) = moved else { return Ok(Err(Status::Lost)) };
                 *position = moved;
             }

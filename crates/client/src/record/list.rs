@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use guildhall_protocol::{Addressed, Hash};
+use guildhall_protocol::{Addressed, Content, Entry, Hash};
 use serde::{Deserialize, Serialize};
 
 use super::decisions::Kind;
@@ -36,6 +36,12 @@ impl Record {
 
     pub fn find(&self, author_hash: Hash) -> Option<&Arc<Outgoing>> {
         self.items.iter().rfind(|it| it.author_hash == author_hash)
+    }
+
+    /// The write that `entry` retracts.
+    pub fn retracted_by(&self, entry: &Entry) -> Option<&Arc<Outgoing>> {
+        let Content::Retract { salt_hash, .. } = entry.content else { return None };
+        self.find(Entry::author_hash(entry.author, salt_hash))
     }
 
     /// What has become of `item`.

@@ -5,7 +5,7 @@ use guildhall_protocol::Policy;
 use crate::harness::*;
 
 /// Has a loss take all that `meanwhile` does.
-async fn losing(scene: &Scene, meanwhile: impl Future<Output = ()>) {
+pub async fn losing(scene: &Scene, meanwhile: impl Future<Output = ()>) {
     scene.first.settle().await;
     let backup = vec![scene.first.back_up().remove(2); 3];
     meanwhile.await;

@@ -12,8 +12,10 @@ mod equal_draws;
 mod greedy_users;
 mod lagging_standbys;
 mod last_disks;
+mod late_leaves;
 mod leaving;
 mod lost_decisions;
+mod positions;
 mod silent_standbys;
 mod slow_phones;
 #[allow(dead_code)]

@@ -5,7 +5,7 @@ import type { Snapshot, StreamView } from "../../verify/snapshot.js";
 import type { Hash } from "../../wire/state.js";
 import { Unreachable } from "../errors.js";
 import { smaller } from "../progress.js";
-import { deadlineOf, type Item, isSigned, isWaiting, meant, unsigned } from "../record/item.js";
+import { deadlineOf, type Item, isSigned, isWaiting, meant, overruled, unsigned } from "../record/item.js";
 import { mayBeOverruled, noteCommits } from "../record/notes.js";
 import { afterSearch } from "../record/rules.js";
 import type { GroupParts } from "../session.js";
@@ -97,7 +97,8 @@ export class Reviewer {
       if (!item || !isWaiting(item) || item.signings !== sought.signings) continue;
       const content = meant(item);
       if (item.isMoot || !content || mayBeOverruled(record, item)) {
-        record.change(item, { status: { kind: "Lost" }, isMoot: true });
+        const isLifted = !item.isMoot && content?.kind === "Ban";
+        record.change(item, isLifted ? overruled(item) : { status: { kind: "Lost" }, isMoot: true });
         continue;
       }
       // Its salt names a size that the stream may no longer have, and landing twice does no harm.
@@ -125,9 +126,11 @@ export class Reviewer {
     // One reading serves all that the user may go on to repeat.
     const others = queue.some(({ isPlain }) => isPlain) ? record.all() : [];
     const sought = [...queue, ...others.filter((item) => item.stream === stream && fates.isDue(item))];
-    const startOf = ({ authorHash, since }: Item) => {
+    const startOf = ({ authorHash, since, addressed }: Item) => {
       const done = this.searched.get(authorHash);
-      return done?.breaks === breaks && done.stream === stream ? done.next : since;
+      if (done?.breaks === breaks && done.stream === stream) return done.next;
+      // The text to retract may survive only where it landed with no receipt.
+      return smaller(since, (addressed && record.retractedBy(addressed.entry)?.unanswered) ?? since);
     };
     let next = sought.map(startOf).reduce(smaller);
     const repeats = sought.filter(({ landings }) => landings.length > 0);

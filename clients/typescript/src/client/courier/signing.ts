@@ -62,7 +62,7 @@ function signed({ user: { key }, directory: { group } }: GroupParts, to: Hash, d
 /** The entry to sign, or what has become of a write that has none. */
 async function fit(parts: GroupParts, stream: Hash, entry: Entry): Promise<Entry | Status> {
   const { requester, reader } = parts;
-  const [{ chain, fates }, numbering] = [requester, requester.losses.numbering(stream)];
+  const [{ chain, record }, numbering] = [requester, requester.losses.numbering(stream)];
   // An older numbering knows nothing of the latest positions.
   const hasLoss = chain !== null && numbering.base > 0n && numbering.base === positionIn(chain.current, 0n);
   let [{ content, salt }, turn] = [entry, mayNameEpoch(entry.content) ? (chain?.epoch ?? 0) : null];
@@ -70,7 +70,7 @@ async function fit(parts: GroupParts, stream: Hash, entry: Entry): Promise<Entry
     content = { kind: "Purge", ranges: await survivors(parts, stream, content.ranges) };
     if (content.ranges.length === 0) return { kind: "Lost" };
   } else if (content.kind === "Retract" && hasLoss && !numbering.has(content.position)) {
-    const position = fates.moved(stream, content.position, numbering);
+    const position = record.retractedBy(entry)?.landings.find((it) => numbering.has(it.position))?.position;
     if (position === undefined) return { kind: "Lost" };
     content = { ...content, position };
   } else if (takesTurn(content)) {

@@ -44,9 +44,9 @@ export function noteLeaving(record: WriteRecord, own: Addressed, head: bigint): 
   return true;
 }
 
-/** The user's wish is enough, whatever becomes of the entry. Its salt hash also finds a text that has landed with no receipt. */
-export function noteRetraction(record: WriteRecord, { author, content }: Entry): void {
-  const target = content.kind === "Retract" && record.find(hash.author([author, content.salt_hash]));
+/** The user's wish is enough, whatever becomes of the entry. */
+export function noteRetraction(record: WriteRecord, entry: Entry): void {
+  const target = record.retractedBy(entry);
   if (target) record.change(target, withdrawn(target));
 }
 

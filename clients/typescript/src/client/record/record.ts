@@ -1,8 +1,9 @@
 // The one stored, ordered record of the user's writes, the outbox's and the plain ones: its order, its bounds, and the
 // merge of two processes' copies. It does no I/O.
 
+import { hash } from "../../rules/hashes.js";
 import { type Infer, list, struct, u64 } from "../../wire/bcs.js";
-import type { Addressed } from "../../wire/entries.js";
+import type { Addressed, Entry } from "../../wire/entries.js";
 import type { Hash } from "../../wire/state.js";
 import { larger } from "../progress.js";
 import { type Change, FORGOTTEN, hasFailed, Item, isWaiting, keyOf, merged, newItem, sizeBytes } from "./item.js";
@@ -43,6 +44,11 @@ export class WriteRecord {
   find(authorHash: Hash): Item | undefined {
     for (const item of this.byKey.values()) if (item.authorHash === authorHash) return item;
     return undefined;
+  }
+
+  /** The write that `entry` retracts. Its salt hash also finds one that has landed with no receipt. */
+  retractedBy({ author, content }: Entry): Item | undefined {
+    return content.kind === "Retract" ? this.find(hash.author([author, content.salt_hash])) : undefined;
   }
 
   /** Adds to the outbox. */

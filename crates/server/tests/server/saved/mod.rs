@@ -24,6 +24,7 @@ pub mod read_errors;
 pub mod recovery;
 pub mod refills;
 pub mod repeats;
+mod retractions;
 pub mod rollbacks;
 pub mod rot;
 pub mod sick_disks;
