@@ -48,3 +48,14 @@ impl View {
         if self.accounts.has(&user) { Outcome::Rejected } else { Outcome::Done }
     }
 }
+
+#[test]
+#[should_panic(expected = "K1011: the vault passes for whole")]
+fn a_rollback_that_a_witness_shows_marks_the_vaults() {
+    use crate::{Changes, Command};
+
+    let (mut view, keys) = (View::default(), guildhall_protocol::Keyring::generate([1; 16]));
+    view.vaults.insert(keys.vault([]).unwrap().into());
+    view.apply(9, Command::WentBack { since: 1, shown: 5 }, &mut Changes::default());
+    assert!(view.vaults.rows()[&keys.user()].gap.is_some(), "K1011: the vault passes for whole");
+}
