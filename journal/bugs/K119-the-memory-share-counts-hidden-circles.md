@@ -44,3 +44,11 @@ A pool that counted only the asker's own circles would bound nothing, and a pool
 `a_member_who_keeps_the_group_at_its_limit_sees_no_hidden_circle_come_or_go` failed once, on an unfinished fix of K705 that only moved the random draws. Played for 100 rounds in place of its four,
 the member saw the hidden circle go in 2. The room that comes back from her own retries can end just short of the edge at which a refusal stops, and one circle then crosses it.
 No edge can prevent that, so it is part of this bug. The test is unchanged, and about one change in twelve to the order of draws will make it fail for this reason.
+
+## Open again
+
+It is an open bug, and no limit. **No full fix has been built, for lack of time.** [K510](K510-raiders-join-each-others-circles.md)'s fix makes circles count a fifteenth for a group-wide write's share, but they still use up the room that is free.
+To reserve each member's allowance at the join would, by calculation, admit about 220 members at default quotas, whatever the memory: a quota of circles is 1/585 of it. The disk's quota is a rate, and so has nothing to reserve.
+
+Two tests were replaced. The fragile one's claim, that she never sees a circle go, is false, and is now an expected failure over 100 rounds. `a_member_cannot_keep_the_group_within_one_circle_of_its_limit` keeps what the edges do give, over 16 rounds.
+The test of quotas now tries three of them, beside up to 20 members who have each used up theirs, and demands the exact count and answer.

@@ -16,3 +16,20 @@ Other groups go on, and a ban gives the room back. The test shows it with 100 ra
 
 The refusal is `Full`, before the log. Only a join whose invite is open to its author can get it, so a paused invite, a ban and an absent circle still look alike. An invite that is merely past its rate counts as open.
 Below a quarter, a request costs one more comparison. The price is that in a group which honestly holds over a quarter of the memory, nobody makes a circle in their first day. Raiders who wait for a day are no newcomers.
+
+## Raiders who wait a day
+
+They could fill the group with circles again, and honest joins got `Full`. Their circles' last blocks could then silence the group-wide stream too. The cause was one limit for what plain members can add and for what moderators control.
+
+A request that writes only in the group-wide stream now leaves free the usual part of that stream, and a fifteenth of the circles. Circles stop while a seventh is free. So when they hold all that they may,
+about a fortieth of the memory is left for joins, by calculation some 20,000 at 512 MiB. `members_who_fill_their_circles_keep_nobody_from_joining_or_talking` failed without it.
+
+| Option, by reading | Why not |
+|---|---|
+| Treat every plain member as a newcomer | In a large honest group nobody could make a circle, and last blocks would still pass the joins' limit. |
+| Stop circles' messages before joins | An upgrade would silence the circles of a group that works today. |
+| Count the group-wide stream as a group of its own | One group could leave others 1/128 of the memory, less than an edge moves. |
+
+**Cost.** A group that is flooded both with circles and with joins leaves others about 1/32 of the memory, where it left 1/16, so foundings may stop. Joins on top of full circles can silence those circles.
+
+**Left.** A link that also names circles is one request, and is refused with them. Honest members cannot make circles until the raiders are banned, which is [K119](K119-the-memory-share-counts-hidden-circles.md)'s shared pool.

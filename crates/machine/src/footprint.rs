@@ -47,7 +47,8 @@ impl Length {
 /// That of one view. Cloning is cheap.
 #[derive(Clone, Debug, Default)]
 pub struct Footprint {
-    groups: OrdMap<TenureId, u64>,
+    /// Each one's whole footprint, and that of its circles.
+    groups: OrdMap<TenureId, (u64, u64)>,
     groups_bytes: u64,
     /// By [`Length`].
     chains_bytes: [u64; 3],
@@ -103,13 +104,17 @@ impl Footprint {
                 added += new.map_or(0, |row| of_cards(row.kept.len()));
             }
             let streams = [old, new].map(|group| group.map_or(&no_streams, |it| &it.streams));
-            for (_, old, new) in diff(streams[0], streams[1]) {
-                removed += old.map_or(0, |stream| stream.footprint());
-                added += new.map_or(0, |stream| stream.footprint());
+            let mut circles = next.of_circles(id);
+            for (stream, old, new) in diff(streams[0], streams[1]) {
+                let [old, new] = [old, new].map(|it| it.map_or(0, |it| it.footprint()));
+                (removed, added) = (removed + old, added + new);
+                if *stream != id.group.stream() {
+                    circles = circles + new - old;
+                }
             }
             next.groups_bytes = next.groups_bytes + added - removed;
             match new {
-                Some(_) => next.groups.insert(id, next.of_group(id) + added - removed),
+                Some(_) => next.groups.insert(id, (next.of_group(id) + added - removed, circles)),
                 None => next.groups.remove(&id),
             };
         }
@@ -126,7 +131,11 @@ impl Footprint {
     }
 
     pub fn of_group(&self, id: TenureId) -> u64 {
-        self.groups.get(&id).copied().unwrap_or(0)
+        self.groups.get(&id).map_or(0, |it| it.0)
+    }
+
+    pub fn of_circles(&self, id: TenureId) -> u64 {
+        self.groups.get(&id).map_or(0, |it| it.1)
     }
 
     /// The directory's chains of that length.

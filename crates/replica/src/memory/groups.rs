@@ -2,12 +2,14 @@
 //!
 //! A group grows only while what is still free is a fair part of what it holds. So the largest is
 //! refused first, and leaves room to all smaller ones, however many keys its members have.
+//! In the same way its circles are refused before its group-wide stream, and leave room for joins.
 
 use guildhall_machine::{Group, TenureId, Write, footprint};
 use guildhall_protocol::{Addressed, Content, Problem, PublicKey, Refusal, Role, Setting, Time};
 
 use super::{Booking, Memory};
 use crate::Load;
+use crate::shard_state::ShardState;
 use crate::space::removes;
 
 /// All groups together stay within this part of the memory.
@@ -24,6 +26,10 @@ const REFUSALS_DIVISOR: u64 = 64;
 /// What one replica has let in may take this part of the room.
 const BOOKED_DIVISOR: u64 = 16;
 
+/// The group-wide stream leaves this part of its circles' footprint free. They leave over twice
+/// that, so it can have half of what they leave, and other groups the rest.
+const CIRCLES_DIVISOR: u64 = 15;
+
 /// What a command keeps, as the part of its group's footprint that it must leave free.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Growth {
@@ -36,11 +42,18 @@ pub(super) enum Growth {
     Passing = 7,
 }
 
+/// Where a command writes.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Scope {
+    GroupWide,
+    AnyStream,
+}
+
 /// What asks for room.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Claim {
     Founding,
-    Group(TenureId, Growth),
+    Group(TenureId, Growth, Scope),
 }
 
 impl Growth {
@@ -79,7 +92,8 @@ impl Memory {
     ) -> Result<(), Problem> {
         let entries = writes.iter().map(|write| &write.addressed);
         let rows = entries.filter(|it| Growth::of(group, it) == Some(Growth::Lasting));
-        let is_refused = self.room_for(Claim::Group(group.id(), Growth::Newcomers)).is_none()
+        let claim = Claim::Group(group.id(), Growth::Newcomers, Scope::AnyStream);
+        let is_refused = self.room_for(claim).is_none()
             && rows.filter_map(|it| group.sponsor(it, writes, time)).any(|it| is_newcomer(&it));
         if is_refused { Err(self.refuse(Load::GroupMemory)) } else { Ok(()) }
     }
@@ -105,14 +119,17 @@ impl Memory {
         let Some(growth) = entries.clone().filter_map(growth).min() else {
             return Ok(None);
         };
+        let is_group_wide = entries.clone().all(|it| it.stream == group.id().group.stream());
+        let scope = if is_group_wide { Scope::GroupWide } else { Scope::AnyStream };
         let bytes = entries.map(|it| footprint::of_entry(&it.entry.content)).sum();
-        self.book_for(Claim::Group(group.id(), growth), bytes).await.map(Some)
+        self.book_for(Claim::Group(group.id(), growth, scope), bytes).await.map(Some)
     }
 
     /// Lets in one more home's card.
     pub async fn book_card(&self, group: &Group) -> Result<Booking<'_>, Problem> {
         // Its members have been let in as lasting growth, and must not be left without it.
-        self.book_for(Claim::Group(group.id(), Growth::Passing), footprint::of_cards(1)).await
+        let claim = Claim::Group(group.id(), Growth::Passing, Scope::GroupWide);
+        self.book_for(claim, footprint::of_cards(1)).await
     }
 
     /// Lets in a new group.
@@ -134,7 +151,10 @@ impl Memory {
 
     /// Whether any of the group's entries are refused.
     pub fn is_stopped(&self, id: TenureId) -> bool {
-        let is_refused = |growth| self.room_for(Claim::Group(id, growth)).is_none();
+        let is_refused = |growth| {
+            let room = |scope| self.room_for(Claim::Group(id, growth, scope));
+            room(Scope::AnyStream).is_none() || room(Scope::GroupWide).is_none()
+        };
         is_refused(Growth::Lasting) || is_refused(Growth::Passing)
     }
 
@@ -147,11 +167,15 @@ impl Memory {
 
     /// Forgets the groups that have gone.
     pub(super) fn tidy_edges(&self) {
-        self.edges.retain(|claim| !matches!(claim, Claim::Group(id, _) if self.held_by(*id) == 0));
+        self.edges.retain(|claim| !matches!(claim, Claim::Group(id, ..) if self.held_by(*id) == 0));
     }
 
     fn held_by(&self, id: TenureId) -> u64 {
-        self.logs[self.logs[0].config.log_of(id.group)].footprint().of_group(id)
+        self.log_of(id).footprint().of_group(id)
+    }
+
+    fn log_of(&self, id: TenureId) -> &ShardState {
+        &self.logs[self.logs[0].config.log_of(id.group)]
     }
 
     /// What `claim` must leave free. A group that inherited more than it could have grown to leaves
@@ -160,8 +184,11 @@ impl Memory {
         let half = self.least_bytes() / GROUPS_DIVISOR;
         match claim {
             Claim::Founding => half / FOUNDING_DIVISOR,
-            Claim::Group(id, part) => {
-                (self.held_by(id) / part as u64).min(half / (part as u64 + 1))
+            Claim::Group(id, part, scope) => {
+                let (footprint, part) = (self.log_of(id).footprint(), part as u64);
+                let apart = if scope == Scope::GroupWide { footprint.of_circles(id) } else { 0 };
+                let kept = (footprint.of_group(id) - apart) / part + apart / CIRCLES_DIVISOR;
+                kept.min(half / (part + 1))
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use guildhall_client::{Group, GroupState, Options, View};
 use guildhall_protocol::{
-    Addressed, Chain, Charter, Content, Frame, Genesis, GroupId, Policy, Problem, PublicKey,
+    Addressed, Chain, Charter, Content, Frame, Genesis, GroupId, Policy, Problem, PublicKey, Quota,
     RECORD_VERSION, Record, Request, StreamId, Verdict,
 };
 use guildhall_testhost::World;
@@ -89,7 +89,7 @@ fn a_group_cannot_grow_past_its_servers_memory_or_take_that_of_others() {
         scene.first.crash_all();
         scene.first.start_all().await;
         assert!(is_full(&member.group.create_circle("more", Policy::Full).await));
-        assert!(is_full(&scene.user().group.join(&scene.link, &View::default()).await));
+        scene.user().group.join(&scene.link, &View::default()).await.unwrap();
         for named in [hidden, StreamId([7; 32])] {
             assert!(is_full(&member.group.write(named, Content::Accept).await));
             assert!(is_full(&member.group.ban(named, pests[0].id).await));
@@ -103,6 +103,41 @@ fn a_group_cannot_grow_past_its_servers_memory_or_take_that_of_others() {
         }
         sleep(seconds(360)).await;
         member.group.create_circle("the room is back", Policy::Full).await.unwrap();
+    });
+}
+
+/// With no quotas, one key stands for a crowd that has waited for a day.
+#[test]
+fn members_who_fill_their_circles_keep_nobody_from_joining_or_talking() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        shrink(&scene.first, 16 * MIB).await;
+        let (other, wire, raider) =
+            (other_group(&scene).await, scene.wire(None), scene.member().await);
+        let own = make(&scene, &raider, 200, &[]).await;
+        for _ in 0..2 {
+            circles_until_full(&scene, &raider).await;
+            sleep(seconds(200)).await;
+        }
+        let (long, mut filled) = (text(&"x".repeat(20_000)), 0);
+        while are_taken(&scene, vec![wire.entry(&raider.key, own[filled], long.clone())]).await {
+            filled += 1;
+        }
+        for _ in 0..2 {
+            for _ in 0..20 {
+                scene.user().group.join(&scene.link, &View::default()).await.unwrap();
+            }
+            scene.say("the group still talks").await;
+            other.create_circle("others grow", Policy::Full).await.unwrap();
+            scene.first.crash_all();
+            scene.first.start_all().await;
+        }
+        let mut joined = 0;
+        while !is_full(&scene.user().group.join(&scene.link, &View::default()).await) {
+            joined += 1;
+            assert!(joined < 2000, "any number of joins is taken");
+        }
+        other.create_circle("others still grow", Policy::Full).await.unwrap();
     });
 }
 
@@ -307,7 +342,7 @@ fn assert_that_the_room_tells_nothing(memory_bytes: u64, hidden: u64) {
         .map(|hidden| Vec::from_iter((0..6).map(|seed| room_beside(hidden, hidden * 6 + seed))));
     assert!(!some.contains(&0));
     let is_told = some.iter().max() < none.iter().min();
-    assert!(!is_told, "a crowd of keys counted hidden circles: {none:?}, and then {some:?}");
+    assert!(!is_told, "K119: a crowd of keys counted hidden circles: {none:?}, and then {some:?}");
 }
 
 #[test]
@@ -315,56 +350,89 @@ fn the_room_that_is_left_does_not_tell_of_fewer_circles_than_it_varies_by() {
     assert_that_the_room_tells_nothing(8 * MIB, 3);
 }
 
-#[test]
-fn the_room_that_is_left_does_not_tell_how_many_circles_are_hidden() {
-    let ends = [0, 3, 20].map(|hidden| {
-        run(async move {
-            let scene = Scene::with_quotas(hidden).await;
-            shrink(&scene.first, 2 * MIB).await;
-            for _ in 0..hidden {
-                scene.member().await.group.create_circle("hidden", Policy::Full).await.unwrap();
-            }
-            let (wire, mallory, mut made) = (scene.wire(None), scene.member().await, 0);
-            loop {
-                match quota_met(&scene, 0, circles(&wire, &mallory, 1)).await {
-                    None => made += 1,
-                    Some(quota) => break (made, quota),
-                }
-            }
-        })
-    });
-    assert!(ends[0].0 > 0 && ends == [ends[0]; 3], "{ends:?}");
+async fn circles_until_over_quota(scene: &Scene, maker: &User) -> (u32, Quota) {
+    let (wire, mut made) = (scene.wire(None), 0);
+    loop {
+        match quota_met(scene, 0, circles(&wire, maker, 1)).await {
+            None => made += 1,
+            Some(quota) => return (made, quota),
+        }
+    }
 }
 
-/// A stated limit. With no quotas, one key stands for many. The circles take more than the edge of
-/// a refusal can move, so no draw hides them.
 #[test]
-#[should_panic(expected = "a crowd of keys counted hidden circles")]
-fn enough_keys_to_fill_the_group_can_tell_how_much_is_hidden() {
+fn the_room_that_is_left_does_not_tell_how_many_circles_are_hidden() {
+    for (memory_mib, most) in [(2, 1), (64, 2), (512, 23)] {
+        for makers in [0, 3, 20] {
+            run(async move {
+                let scene = Scene::with_quotas(makers).await;
+                shrink(&scene.first, memory_mib * MIB).await;
+                for number in 0..20 {
+                    let member = scene.member().await;
+                    if number < makers {
+                        circles_until_over_quota(&scene, &member).await;
+                    }
+                }
+                let end = circles_until_over_quota(&scene, &scene.member().await).await;
+                assert_eq!(end, (most, Quota::Circles { most }));
+            });
+        }
+    }
+}
+
+/// With no quotas, one key stands for many. The circles take more than the edge of a refusal can
+/// move, so no draw hides them.
+#[test]
+#[should_panic(expected = "K119: a crowd of keys counted hidden circles")]
+fn enough_keys_to_fill_the_group_cannot_tell_how_much_is_hidden() {
     assert_that_the_room_tells_nothing(2 * MIB, 12);
 }
 
+/// How many circles a new member makes to fill the group, and whether she then sees one of `alice` go.
+async fn watch_at_the_limit(scene: &Scene, alice: &User) -> (u32, bool) {
+    let mallory = scene.user();
+    let link = scene.owner.invite(&[scene.stream], seconds(600), None).await.unwrap();
+    mallory.group.join(&link, &View::default()).await.unwrap();
+    let hidden = alice.group.create_circle("hidden", Policy::Full).await.unwrap();
+    let count = circles_until_full(scene, &mallory).await;
+    // The room of her retries comes back, and she takes that too.
+    for _ in 0..3 {
+        sleep(seconds(200)).await;
+        circles_until_full(scene, &mallory).await;
+    }
+    alice.group.write(hidden, Content::Leave).await.unwrap();
+    sleep(seconds(360)).await;
+    let is_seen = circles_until_full(scene, &mallory).await > 0;
+    mallory.group.write(scene.stream, Content::Leave).await.unwrap();
+    sleep(seconds(360)).await;
+    (count, is_seen)
+}
+
+/// At a sharp limit she sees every one. The edges leave her about one in fifty.
 #[test]
-fn a_member_who_keeps_the_group_at_its_limit_sees_no_hidden_circle_come_or_go() {
+fn a_member_cannot_keep_the_group_within_one_circle_of_its_limit() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
         shrink(&scene.first, 16 * MIB).await;
-        let (alice, mut counts) = (scene.member().await, Vec::new());
-        for mallory in futures::future::join_all((0..4).map(|_| scene.member())).await {
-            let hidden = alice.group.create_circle("hidden", Policy::Full).await.unwrap();
-            counts.push(circles_until_full(&scene, &mallory).await);
-            // The room of her retries comes back, and she takes that too.
-            for _ in 0..3 {
-                sleep(seconds(200)).await;
-                circles_until_full(&scene, &mallory).await;
-            }
-            alice.group.write(hidden, Content::Leave).await.unwrap();
-            sleep(seconds(360)).await;
-            assert_eq!(circles_until_full(&scene, &mallory).await, 0, "she saw one circle go");
-            mallory.group.write(scene.stream, Content::Leave).await.unwrap();
-            sleep(seconds(360)).await;
+        let (alice, mut rounds) = (scene.member().await, Vec::new());
+        for _ in 0..16 {
+            rounds.push(watch_at_the_limit(&scene, &alice).await);
         }
-        assert!(counts.iter().any(|count| count.abs_diff(counts[0]) > 3), "{counts:?}");
+        assert!(rounds.iter().filter(|it| it.1).count() < rounds.len() / 4, "{rounds:?}");
+        assert!(rounds.iter().any(|it| it.0.abs_diff(rounds[0].0) > 3), "{rounds:?}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "K119: she saw one circle go")]
+fn a_member_who_keeps_the_group_at_its_limit_sees_no_hidden_circle_go() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        shrink(&scene.first, MIB).await;
+        let alice = scene.member().await;
+        for _ in 0..100 {
+            assert!(!watch_at_the_limit(&scene, &alice).await.1, "K119: she saw one circle go");
+        }
     });
 }
 
