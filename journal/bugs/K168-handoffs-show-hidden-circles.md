@@ -18,3 +18,14 @@
 By a model that did not write the argument.
 **The parcels stand as a limit, and its test is kept.** Padding their number to a power of two would hide little and close nothing. For the first half, a former server's question names a run by a process, which is 8 random bytes.
 Entries' salts are hashed from those, so it cannot name a later tenure's run, and so cannot count that tenure's commits.
+
+## Open again
+
+It is an open bug, and no limit. **No fix has been built, for lack of time.** The expected failure is in `crates/server/tests/server/private/weighing.rs`. Each seal has a signature of its own, which the target cannot derive.
+
+| Design, by reading | Verdict |
+|---|---|
+| Carry the tenure's key, and let the target sign | It could then forge the source's statements, and have it blamed. |
+| Carry only the signatures | More fit in a parcel, and the count still grows. |
+| One signature over the root of all heads | Constant, and it would shorten K57's pause. But a seal's proof would show the number of streams unless padded, and it is a new stream format. |
+| Send the seals encrypted before the release, and carry only their key | Constant, with no change for readers. The target must store them, the freeze must fix their time, and it must be allowed to last until they have crossed. Try this first. |

@@ -17,3 +17,8 @@ A source that lies can send no cut for 5 minutes, which shows in the lag, and th
 | The source keeps the circle's commits of state, with no text | Who was in it would outlive its erasure |
 
 So with erasure as it is promised, the lie and the truth are the same bytes. The same source could have left the circle out of the first copy.
+
+## What the fix left is open
+
+An emptied circle's name, topic and members stay while the standby is away. **No fix has been built, for lack of time.** The expected failure is `an_emptied_circles_name_goes_on_time_while_the_standby_is_away`.
+By reading, the name and topic can go if the fold takes a `Missing` in an empty circle, and `ExpireCircles` commits one that names their slots. The members' keys cannot go that way, since the standby checks their signed leaves.

@@ -59,3 +59,7 @@ By the tester of the handoff's third fixes, a model, from reading. No alternativ
 
 By a model that did not write the argument.
 **It stands, and its test is kept.** Rounding a handoff's duration up would only make the signal coarser, and would leave what shared cores show. The manual names it as an exception to *Private*.
+
+## Open again
+
+A handoff's duration and `Busy` from a shared limit are open bugs, and no limits. **No fix has been built, for lack of time.** The first has an expected failure in `crates/server/tests/server/private/weighing.rs`, and the second has no test.

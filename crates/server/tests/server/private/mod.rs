@@ -11,3 +11,4 @@ pub mod names;
 pub mod privacy;
 pub mod timing;
 pub mod trunks;
+mod weighing;

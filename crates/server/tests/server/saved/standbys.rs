@@ -635,3 +635,18 @@ fn a_rescue_goes_on_when_its_owner_hangs_up() {
         within(seconds(5), "it serves", || it.standby.status(0).groups == 1).await;
     });
 }
+
+#[test]
+#[should_panic(expected = "K470: an emptied circle's name outlived its erasure")]
+fn an_emptied_circles_name_goes_on_time_while_the_standby_is_away() {
+    run(async {
+        let it = Guarded::new().await;
+        let brief = it.member.group.create_circle("brief circle", Policy::Full).await.unwrap();
+        sleep(seconds(1)).await;
+        it.standby.crash_all();
+        it.member.group.leave(brief).await.unwrap();
+        sleep(seconds(900)).await;
+        let is_erased = it.scene.first.files_with(b"brief circle").is_empty();
+        assert!(is_erased, "K470: an emptied circle's name outlived its erasure");
+    });
+}

@@ -1,15 +1,12 @@
-//! What a liar can still do, and what time shows: limits that `docs/promises.md` states, and
+//! What a liar can still do: limits that `docs/promises.md` states, and
 //! the open bugs beside them.
 
 use futures::StreamExt;
 use guildhall_client::{Error, View};
-use guildhall_protocol::{
-    Content, Frame, Policy, Refusal, Request, Role, Setting, Status, decode_message,
-};
-use guildhall_testhost::Uplink;
+use guildhall_protocol::{Content, Frame, Policy, Refusal, Role, Setting, Status, decode_message};
 
 use crate::harness::*;
-use crate::stage::{make_circles, part, release};
+use crate::stage::part;
 
 async fn resident() -> (Scene, Site, User) {
     let scene = Scene::new(Policy::Full).await;
@@ -121,50 +118,4 @@ fn a_target_takes_no_copy_without_a_message_that_a_home_has_relayed() {
 
         assert!(!hand_off(&scene, &second).await, "K62: the target serves without the message");
     });
-}
-
-/// How long the owner waits for a handoff at 10 Mbit/s, if a circle that they are not in has so many messages.
-async fn handoff_time(messages: usize) -> Duration {
-    let scene = Scene::new(Policy::Full).await;
-    let member = scene.member().await;
-    let hidden = member.group.create_circle("hidden", Policy::Full).await.unwrap();
-    for _ in 0..messages {
-        member.group.send_text(hidden, &"x".repeat(50_000)).await.unwrap();
-    }
-    let target = scene.site("second").await;
-    let uplink = Uplink { bits_per_s: Some(10_000_000), ..Uplink::default() };
-    scene.world.set_uplink(&target.config.replicas, uplink);
-    let began = Instant::now();
-    scene.owner.hand_off(&target.hint()).await.unwrap();
-    began.elapsed()
-}
-
-#[test]
-fn a_handoffs_duration_tells_the_owner_how_busy_a_hidden_circle_is() {
-    let (quiet, busy) = (run(handoff_time(0)), run(handoff_time(100)));
-    assert!(busy > 2 * quiet, "{quiet:?}, {busy:?}");
-}
-
-#[test]
-fn an_owner_who_carries_a_handoff_learns_that_there_are_thousands_of_circles() {
-    let [few, many] = [0, 3].map(|makers| {
-        run(async {
-            let scene = Scene::new(Policy::Full).await;
-            for _ in 0..makers {
-                assert!(make_circles(&scene, &scene.member().await, 700).await);
-            }
-            let meter = scene.first.meter();
-            let target = release(&scene, <_>::default(), |it| part(&scene, &scene.first, it)).await;
-            within(seconds(60), "the target serves", || target.status(0).groups == 1).await;
-            sleep(seconds(10)).await;
-            let is_parcel = |called: &Called| {
-                matches!(called.request(), Some(Request::Deliver(it)) if it.value.parcel.is_some())
-            };
-            // A slow answer has a parcel sent to another replica too.
-            let mut parcels = Vec::from_iter(meter.calls(is_parcel).iter().map(Called::request));
-            parcels.dedup();
-            parcels.len()
-        })
-    });
-    assert_eq!((few, many), (2, 3));
 }
