@@ -196,7 +196,8 @@ test("a session gains a circle, loses it, and ends with a ban", limit, async ({ 
     await watch.until("Offers");
     const offers = await all(group.offers());
     assert.deepEqual([offers.map(({ name }) => name), (await group.snapshot()).streams.length], [["Inner"], 1]);
-    await group.write(offers[0]?.circle ?? "", { kind });
+    const { position } = await group.write(offers[0]?.circle ?? "", { kind });
+    assert.equal(position === 0n, kind === "Decline");
     assert.deepEqual(await all(group.offers()), []);
   }
   await watch.until({ text: "from before" });

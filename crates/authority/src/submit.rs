@@ -32,6 +32,8 @@ impl LocalTenure {
             submit.entries.iter().map(|addressed| addressed.stream).collect();
         let by_authority =
             Vec::from_iter(submit.entries.iter().map(|it| it.entry.content.is_by_authority()));
+        let declines =
+            Vec::from_iter(submit.entries.iter().map(|it| it.entry.content == Content::Decline));
         let (checked, _) = self.check_signatures(submit.entries, Vec::new()).await;
         drop(turn);
         // Entries count against their streams only from here, so forgeries that wait fill none.
@@ -63,7 +65,13 @@ impl LocalTenure {
             };
             written.iter().zip(&streams).map(verdict).collect()
         });
-        let statement = cut.sign(Some(digest), Vec::new(), verdicts.await?);
+        let mut verdicts: Vec<Verdict> = verdicts.await?;
+        for (verdict, is_decline) in verdicts.iter_mut().zip(declines) {
+            if is_decline && let Verdict::Committed(header) = verdict {
+                *header = header.blanked();
+            }
+        }
+        let statement = cut.sign(Some(digest), Vec::new(), verdicts);
         Ok(one(self.stapled(Frame::Verdicts(statement).to_bytes())))
     }
 

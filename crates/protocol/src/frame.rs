@@ -275,18 +275,22 @@ impl Statement {
 
     /// Every commit that the statement vouches for.
     pub fn commits(&self) -> impl Iterator<Item = Head> {
-        let receipts = self.verdicts.iter().filter_map(|verdict| match verdict {
-            Verdict::Committed(header) => Some(header.head()),
+        self.heads.iter().copied().chain(self.headers().map(Header::head))
+    }
+
+    /// Those of its receipts that name a commit.
+    pub fn headers(&self) -> impl Iterator<Item = &Header> {
+        self.verdicts.iter().filter_map(|verdict| match verdict {
+            Verdict::Committed(header) if !header.is_blank() => Some(header),
             _ => None,
-        });
-        self.heads.iter().copied().chain(receipts)
+        })
     }
 }
 
 /// See [`Statement::verdicts`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Verdict {
-    /// The entry is saved. The header opens its commit id.
+    /// The entry is saved. The header opens its commit id, unless it is [blank](Header::blanked).
     Committed(Header),
     /// The join took effect, now or earlier. The snapshot shows whether it still holds.
     Joined,

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::tagged;
 use crate::limits::DEADLINE_S_MAX;
-use crate::{GroupId, Head, Hint, PublicKey, Record, Signed, Statement, StreamId, Time, Verdict};
+use crate::{GroupId, Head, Hint, PublicKey, Record, Signed, Statement, StreamId, Time};
 
 /// How long an empty circle is kept, less a minute for the clock of whoever judges that.
 const KEPT_S: Time = DEADLINE_S_MAX - 60;
@@ -53,10 +53,8 @@ impl Statement {
     /// `now`, each with the time until which that is so. The time of a tail's frame shows no such thing.
     pub fn streams_kept_at(&self, now: Time) -> impl Iterator<Item = (StreamId, Time)> {
         let shown = self.heads.iter().filter(|_| self.request.is_some());
-        let written = self.verdicts.iter().filter_map(|verdict| match verdict {
-            Verdict::Committed(it) if it.tenure == self.tenure => Some((it.stream, it.time)),
-            _ => None,
-        });
+        let written = self.headers().filter(|it| it.tenure == self.tenure);
+        let written = written.map(|it| (it.stream, it.time));
         let all = shown.map(|head| (head.stream, self.time)).chain(written);
         all.map(|(stream, time)| (stream, time.saturating_add(KEPT_S)))
             .filter(move |(_, until)| now <= *until)

@@ -341,6 +341,18 @@ impl Header {
         CommitId(self.digest().0)
     }
 
+    /// The receipt for a [decline](crate::Content::Decline), whose author is outside the circle: all
+    /// that follows from other commits is zero.
+    pub fn blanked(self) -> Self {
+        let (previous, tree, state) = (CommitId::ZERO, Hash::ZERO, Hash::ZERO);
+        Self { position: 0, previous, tree, messages: 0, state, ..self }
+    }
+
+    /// Whether it has been [blanked](Self::blanked), and so opens no commit's id.
+    pub fn is_blank(&self) -> bool {
+        self.state == Hash::ZERO
+    }
+
     /// This commit as a head.
     pub fn head(&self) -> Head {
         Head { stream: self.stream, position: self.position, id: self.id() }

@@ -137,7 +137,7 @@ export abstract class MemberCalls {
     return this.write(circle, { kind: "Accept" });
   }
 
-  /** Turns an offer down. The circle's members see that. */
+  /** Turns an offer down. The circle's members see that. The receipt names no commit, which would show its size. */
   decline(this: Group, circle: Hash): Promise<Receipt> {
     return this.write(circle, { kind: "Decline" });
   }

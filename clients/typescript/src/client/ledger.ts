@@ -9,7 +9,7 @@ import { Hindsight } from "../verify/hindsight.js";
 import { contradicts, pastsShownIn } from "../verify/past.js";
 import type { Seal } from "../verify/seal.js";
 import { type Commit, headOfCommit } from "../verify/slots.js";
-import { type VerifiedStatement, vouched } from "../verify/statement.js";
+import { headersIn, type VerifiedStatement, vouched } from "../verify/statement.js";
 import { encode } from "../wire/bcs.js";
 import type { Head } from "../wire/entries.js";
 import { Evidence, type Frame, type Statement } from "../wire/frames.js";
@@ -43,11 +43,9 @@ export class Ledger {
 
   /** Keeps the receipts in the answer to a write. */
   receive(statement: VerifiedStatement): void {
-    const { tenure, verdicts } = statement.value;
-    for (const verdict of verdicts) {
-      if (verdict.kind !== "Committed") continue;
-      this.receipts.receive(verdict.value, { ...headNamedBy(verdict.value), tenure, isOwn: true, statement });
-    }
+    const { tenure } = statement.value;
+    for (const header of headersIn(statement.value))
+      this.receipts.receive(header, { ...headNamedBy(header), tenure, isOwn: true, statement });
   }
 
   /** Evidence that `head` lies beyond `seal`, if it does and its statement is still here. */

@@ -1,7 +1,7 @@
 // What the owner holds a handoff's source to. The target takes no copy that lacks one of these commits.
 
 import { LIMITS } from "../rules/limits.js";
-import { verifyHeads, vouched } from "../verify/statement.js";
+import { headersIn, verifyHeads, vouched } from "../verify/statement.js";
 import { encode } from "../wire/bcs.js";
 import { Statement } from "../wire/frames.js";
 import type { Hint } from "../wire/records.js";
@@ -47,8 +47,9 @@ export async function pinned(parts: GroupParts, terms: MandateTerms, tenure: num
 }
 
 /** The streams that the signer cannot have erased by `now`. The time of a tail's frame shows no such thing. */
-function keptAt({ heads, verdicts, request, tenure, time }: Statement, now: number): Hash[] {
+function keptAt(statement: Statement, now: number): Hash[] {
+  const { heads, request, tenure, time } = statement;
   const shown = request ? heads.map(({ stream }) => ({ stream, time })) : [];
-  const written = verdicts.flatMap((it) => (it.kind === "Committed" && it.value.tenure === tenure ? [it.value] : []));
+  const written = headersIn(statement).filter((it) => it.tenure === tenure);
   return [...shown, ...written].filter((it) => now <= it.time + KEPT_S).map(({ stream }) => stream);
 }

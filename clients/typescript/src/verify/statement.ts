@@ -4,10 +4,10 @@ import { hash } from "../rules/hashes.js";
 import { signedBy } from "../rules/keys.js";
 import { positionIn } from "../rules/positions.js";
 import { headNamedBy } from "../rules/tip.js";
-import type { Head } from "../wire/entries.js";
+import type { Head, Header } from "../wire/entries.js";
 import { type Frame, type Refusal, refusalOf, type Statement, type Verdict } from "../wire/frames.js";
 import type { Ask, Submit } from "../wire/requests.js";
-import type { Hash, Signed } from "../wire/state.js";
+import { type Hash, type Signed, ZERO } from "../wire/state.js";
 import type { Chain } from "./chain.js";
 import { type Verified, verified } from "./verified.js";
 
@@ -59,6 +59,7 @@ export function verifyReceipts(
     check(header.stream === sent.stream && header.entry === entryHash(chain.group, sent), "Receipt");
     // A withheld slot can name any entry hash. These say what it counts as, and who may retract it.
     check(header.class === classOf(sent.entry.content) && header.author === authorHash(sent.entry), "Receipt");
+    check(!isBlank(header) || sent.entry.content.kind === "Decline", "Receipt");
     const tenure = chain.tenures[header.tenure];
     check(tenure, "Receipt");
     return verified({ ...headNamedBy(header), position: positionIn(tenure, header.position) });
@@ -94,10 +95,17 @@ export function verifyHeads(chain: Chain, ask: Ask, frame: Frame): Verified<Answ
   return verified({ statement });
 }
 
+/** A decline's author is outside the circle, so its header lacks all that follows from other commits. */
+function isBlank({ state }: Header): boolean {
+  return state === ZERO;
+}
+
+/** Those of a statement's receipts that name a commit. */
+export function headersIn({ verdicts }: Statement): Header[] {
+  return verdicts.flatMap((it) => (it.kind === "Committed" && !isBlank(it.value) ? [it.value] : []));
+}
+
 /** The heads that a statement vouches for. */
 export function vouched({ value }: Signed<Statement>): Head[] {
-  const receipts = value.verdicts.flatMap((verdict) =>
-    verdict.kind === "Committed" ? [headNamedBy(verdict.value)] : [],
-  );
-  return [...value.heads, ...receipts];
+  return [...value.heads, ...headersIn(value).map((header) => headNamedBy(header))];
 }

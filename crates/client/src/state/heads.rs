@@ -102,6 +102,9 @@ impl Heads {
         header: &Header,
         statement: Arc<Signed<Statement>>,
     ) -> Result<(), Error> {
+        if header.is_blank() {
+            return Ok(());
+        }
         let new = SignedHead { head: header.head(), statement };
         if !self.disputed.contains_key(&header.stream) {
             self.agree(chain, &new)?;

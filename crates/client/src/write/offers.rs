@@ -36,7 +36,8 @@ impl Group {
         self.write(circle, Content::Accept).await
     }
 
-    /// Turns an offer down. The circle's members see that.
+    /// Turns an offer down. The circle's members see that. The receipt names no commit, since a
+    /// position would show the circle's size.
     pub async fn decline(&self, circle: StreamId) -> Result<Receipt, Error> {
         self.write(circle, Content::Decline).await
     }

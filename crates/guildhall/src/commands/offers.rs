@@ -5,7 +5,7 @@ use guildhall_protocol::limits::CIRCLES_MAX;
 use guildhall_protocol::{Offer, Refusal, StreamId};
 use serde_json::json;
 
-use super::saved;
+use super::{receipt_json, saved};
 use crate::account::Account;
 use crate::failure::{Failure, Outcome};
 use crate::names::{Search, short};
@@ -49,7 +49,8 @@ impl OfferCommand {
             }
             Self::Decline { place } => {
                 let (group, circle) = find(account, place).await?;
-                saved(account.output, "Declined", group.decline(circle).await?);
+                let receipt = group.decline(circle).await?;
+                account.output.done(receipt_json(&receipt), "Declined: saved");
                 Ok(())
             }
         }

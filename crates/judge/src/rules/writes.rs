@@ -25,7 +25,10 @@ impl Judge<'_> {
         );
         for write in &evidence.record.writes {
             let Some(receipt) = write.receipt() else { continue };
-            self.check_receipt(subject(write), write, receipt);
+            match write.fact {
+                Fact::Decline(_) => self.check_decline(subject(write), write, receipt),
+                _ => self.check_receipt(subject(write), write, receipt),
+            }
             if let Some(Fate { receipt, .. }) = fates.get_mut(&(write.stream, write.entry)) {
                 *receipt = Some(receipt.map_or(write.answered, |first| first.min(write.answered)));
             }
@@ -48,6 +51,21 @@ impl Judge<'_> {
         self.check(Rule::Once, fate.receipt.is_none_or(|first| first >= sent), subject, problem);
         let problem = format_args!("stream {stream} refused an entry, and saved it");
         self.check(Rule::Once, !fate.is_saved || write.answer != Answer::Refused, subject, problem);
+    }
+
+    /// Its author is outside the circle, and is told only that it is saved.
+    fn check_decline(&mut self, subject: Subject, write: &Write, receipt: Receipt) {
+        let stream = write.stream;
+        let problem = format_args!("a decline's receipt shows the size of stream {stream}");
+        self.check(Rule::Private, receipt.position == 0, subject, problem);
+        let Some(slots) = self.evidence.stream(stream).slots else {
+            let is_lost = self.evidence.context.is_lost(subject.group);
+            let problem = format_args!("a decline saved in stream {stream} is unread");
+            return self.check(Rule::Readable, is_lost, subject, problem);
+        };
+        let is_saved = slots.iter().any(|it| it.entry == write.entry && it.fact == write.fact);
+        let problem = format_args!("a decline saved in stream {stream} is not there");
+        self.check(Rule::Saved, is_saved, subject, problem);
     }
 
     fn check_receipt(&mut self, subject: Subject, write: &Write, receipt: Receipt) {

@@ -2,8 +2,8 @@
 
 use super::{Lie, Verifier, ensure};
 use crate::{
-    Addressed, Ask, Chain, Claim, CommitId, Hash, Header, Refusal, Signed, Statement, Submit,
-    Tagged, Time, Verdict,
+    Addressed, Ask, Chain, Claim, CommitId, Content, Hash, Header, Refusal, Signed, Statement,
+    Submit, Tagged, Time, Verdict,
 };
 
 /// A statement that was kept, if the tenure that it names signed it. That may have been under an
@@ -22,7 +22,7 @@ pub(super) fn statement_claim(chain: &Chain, signed: &Signed<Statement>) -> Resu
     Ok(signed.claim(tenure.key))
 }
 
-/// Proof that an entry is saved.
+/// Proof that an entry is saved. That of a decline is [blank](Header::blanked), and names no commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Receipt(Header, u64);
 
@@ -98,6 +98,7 @@ impl Verifier<'_> {
                 let sent = (*stream, hashes.entry, entry.content.class(), hashes.author);
                 let named = (header.stream, header.entry, header.class, header.author);
                 ensure(named == sent, Lie::Receipt)?;
+                ensure(!header.is_blank() || entry.content == Content::Decline, Lie::Receipt)?;
                 Ok(Ok(Receipt(*header, self.chain.position(header).ok_or(Lie::Receipt)?)))
             }
             Verdict::Refused(refusal) => Ok(Err(*refusal)),

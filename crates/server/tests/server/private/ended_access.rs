@@ -3,7 +3,7 @@
 use futures::{StreamExt, stream};
 use guildhall_client::{Error, View};
 use guildhall_host::{Reply, Response};
-use guildhall_protocol::{Frame, Keyring, Open, Operation, Policy, StreamId, TailMode};
+use guildhall_protocol::{Content, Frame, Keyring, Open, Operation, Policy, StreamId, TailMode};
 use guildhall_trunk::Up;
 use tokio::sync::watch;
 
@@ -166,6 +166,34 @@ fn the_closing_of_a_dormant_circle_does_not_end_the_grant_of_one_who_is_back() {
         user.group.send_text(circle, "hello").await.unwrap();
         let events = read_for(&mut session, seconds(1)).await;
         assert_eq!(texts(&delivered(&events, circle)), ["hello"]);
+    });
+}
+
+#[test]
+fn the_receipt_for_a_decline_shows_nothing_of_the_circle() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let user = scene.member().await;
+        let circle = scene.owner.create_circle("hidden", Policy::Full).await.unwrap();
+        let mut sites = Vec::new();
+        for target in ["second", "third"] {
+            scene.owner.send_text(circle, "hidden").await.unwrap();
+            scene.owner.add(circle, user.id).await.unwrap();
+            let decline = user.group.sign(circle, Content::Decline).await.unwrap();
+            let first = *user.group.commit(decline.clone()).await.unwrap().header();
+            assert_eq!((first.position, first.messages), (0, 0));
+            assert_eq!([first.previous.0, first.tree.0, first.state.0], [[0; 32]; 3]);
+            let saved = history(&scene.owner, circle).await;
+            assert_eq!(saved.last().unwrap().header().entry, first.entry);
+            sites.push(scene.hand_off(target).await);
+            assert_eq!(*user.group.commit(decline).await.unwrap().header(), first);
+        }
+        // Neither receipt is held against the circle's real commits.
+        scene.owner.add(circle, user.id).await.unwrap();
+        user.group.accept(circle).await.unwrap();
+        user.group.snapshot().await.unwrap();
+        let read = history(&user.group, circle).await;
+        assert_eq!(ids(&read), ids(&history(&scene.owner, circle).await));
     });
 }
 
