@@ -79,6 +79,11 @@ impl View {
         (self.has_copy(order, attempt) && copy.tenure.incoming()?.ready.is_none()).then_some(copy)
     }
 
+    /// Whether there are too many incoming copies for another group's.
+    pub fn is_full_of_copies(&self) -> bool {
+        self.groups.values().filter(|held| held.tenure.incoming().is_some()).count() >= COPIES_MAX
+    }
+
     /// How much of the copies' blocks no checkpoint has stored.
     pub fn unsaved_copy_bytes(&self) -> usize {
         self.unsaved_copies.values().sum()
@@ -237,9 +242,7 @@ impl View {
         if !later || !is_ours || self.has_activated(id) || !copies.iter().copied().all(may_go) {
             return None;
         }
-        let all_copies = || self.groups.values().filter(|held| held.tenure.incoming().is_some());
-        if copies.is_empty() && self.rules().has(Rule::Limits) && all_copies().count() >= COPIES_MAX
-        {
+        if copies.is_empty() && self.rules().has(Rule::Limits) && self.is_full_of_copies() {
             return None;
         }
         let superseded: Vec<_> = copies.iter().map(|(tenure, _)| tenure.id).collect();

@@ -49,9 +49,9 @@ impl Deferred {
         commits
     }
 
-    /// Keeps `command`, as it was `logged`, if it only adds to a copy that may still be dropped.
+    /// Keeps `command`, as it was `logged`, if it changes only a copy that may still be dropped.
     /// Returns whether it did.
-    pub fn keep(&mut self, view: &View, time: Time, command: &Command, logged: &Bytes) -> bool {
+    pub fn keep(&mut self, view: &mut View, time: Time, command: &Command, logged: &Bytes) -> bool {
         let Command::Target { tenure, attempt, ref step } = *command else { return false };
         let ends = match step {
             _ if !is_unpromised(view, (tenure, attempt)) => return false,
@@ -60,7 +60,19 @@ impl Deferred {
                 runs.map(|run| (run.stream, run.start.saturating_add(run.slots.count()))).collect()
             }
             // These come between the runs, and go with the copy too.
-            TargetStep::Demand { .. } | TargetStep::Found(_) | TargetStep::Refusals(_) => {
+            TargetStep::Demand { .. }
+            | TargetStep::Found(_)
+            | TargetStep::Refusals(_)
+            | TargetStep::Misdated(_)
+            | TargetStep::Inherit { .. }
+            | TargetStep::Waits(_) => Vec::new(),
+            // A spare copy has a say in this, and may be gone by the time that it is applied.
+            TargetStep::Erased(circles) if !view.has_seen_spent(tenure.spare(), circles) => {
+                return false;
+            }
+            // The text is in the log, so a checkpoint falls due as if they had been applied.
+            TargetStep::Erased(_) | TargetStep::Foretold(_) => {
+                view.erasures += 1;
                 Vec::new()
             }
             _ => return false,
@@ -85,7 +97,7 @@ impl Deferred {
             Command::Target {
                 step: TargetStep::Accept { .. } | TargetStep::AcceptMandated { .. },
                 ..
-            } => self.apply(None, view, changes),
+            } if view.is_full_of_copies() => self.apply(None, view, changes),
             Command::Target { tenure, .. } | Command::Homes { tenure, .. } => {
                 self.apply(Some(tenure.group), view, changes)
             }

@@ -75,7 +75,7 @@ impl Machine {
         let (format, command) = Command::decode(&logged).expect("a replica proposed the command");
         self.state.usage.note_applied(logged.len() + command.skeleton_bytes());
         Command::proposer(&logged).into_iter().for_each(|it| self.view.count_command_of(it));
-        if may_defer && self.deferred.keep(&self.view, time, &command, &logged) {
+        if may_defer && self.deferred.keep(&mut self.view, time, &command, &logged) {
             self.view.time = time;
             self.undo.reset();
             return None;

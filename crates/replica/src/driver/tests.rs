@@ -7,8 +7,8 @@ use std::sync::atomic::Ordering;
 
 use guildhall_log::Machine as _;
 use guildhall_machine::history::{Archive, BLOCK_SLOTS};
-use guildhall_machine::{Group, Incoming, Phase, TenureState};
-use guildhall_protocol::{Facts, Hash, Slot, Slots, Succession, Time, encode};
+use guildhall_machine::{Group, Incoming, Known, Phase, TargetStep, TenureState};
+use guildhall_protocol::{Chain, Facts, Genesis, Hash, Slot, Slots, Succession, Time, encode};
 use guildhall_store::PackStore;
 use guildhall_testhost::{World, run};
 
@@ -75,18 +75,84 @@ fn restarted_target() -> (Machine, TenureId) {
     (machine, id)
 }
 
+fn step(tenure: TenureId, step: TargetStep) -> Bytes {
+    Command::Target { tenure, attempt: 1, step }.encode()
+}
+
 #[test]
 fn a_copy_that_is_dropped_after_a_start_is_never_folded() {
     run(async {
         let (mut machine, tenure) = restarted_target();
         let order = chain().order(key(SERVER).public());
-        let (terms, missing) = Default::default();
-        let step = guildhall_machine::TargetStep::Demand { order, terms, missing };
-        machine.replay(NOW + 1, Command::Target { tenure, attempt: 1, step }.encode());
-        let step = guildhall_machine::TargetStep::Discard { even_ready: false };
-        machine.apply(NOW + 1, Command::Target { tenure, attempt: 1, step }.encode());
+        let (terms, missing, misdated, ancestry) = Default::default();
+        for between in [
+            TargetStep::Demand { order, terms, missing },
+            TargetStep::Erased(Vec::new()),
+            TargetStep::Foretold(Vec::new()),
+            TargetStep::Misdated(Vec::new()),
+            TargetStep::Inherit { misdated, ancestry },
+            TargetStep::Waits(Vec::new()),
+        ] {
+            machine.replay(NOW + 1, step(tenure, between));
+        }
+        machine.apply(NOW + 1, step(tenure, TargetStep::Discard { even_ready: false }));
         assert!(machine.view.groups.is_empty() && machine.deferred.is_empty());
         assert!(machine.changes.streams.is_empty() && machine.view.unsaved_copies.is_empty());
+    });
+}
+
+#[test]
+fn another_groups_offer_leaves_a_copy_unfolded() {
+    run(async {
+        let (mut machine, tenure) = restarted_target();
+        let charter = key(OWNER).sign(chain().charter().clone());
+        let other = Chain::found(Genesis::sign(charter, key(OWNER).public(), &key(SERVER)));
+        let known = Known::from(Arc::new(other.unwrap()));
+        let order = key(OWNER).sign(known.chain.order(key(SERVER).public()));
+        let succession = key(SERVER).sign(Succession { order, key: key(TENURE).public() });
+        let incoming = Incoming { source: config().hint(), succession, ready: None };
+        let id = known.tenure().next();
+        machine.replay(NOW + 1, step(id, TargetStep::Accept { known, key: key(TENURE), incoming }));
+        assert_eq!((machine.view.groups.len(), copied_slots(&machine, tenure)), (2, 0));
+    });
+}
+
+#[test]
+fn a_foretold_purge_that_waits_with_its_copy_is_erased_on_time() {
+    run(async {
+        let (mut machine, tenure) = restarted_target();
+        machine.replay(NOW + 1, step(tenure, TargetStep::Foretold(Vec::new())));
+        assert!(machine.awaits_erasure() && !machine.wants_checkpoint());
+        tokio::time::sleep(SWEEP_PERIOD).await;
+        assert!(machine.wants_checkpoint());
+        machine.checkpoint(Vec::new()).await.unwrap();
+        machine.checkpoint_saved();
+        assert!(!machine.awaits_erasure());
+    });
+}
+
+#[test]
+#[should_panic(expected = "K524: a mandate of 0.4.0 has folded the copy")]
+fn a_mandate_as_it_was_once_logged_leaves_a_copy_unfolded() {
+    run(async {
+        let (mut machine, tenure) = restarted_target();
+        let (order, (terms, missing)) = (chain().order(key(SERVER).public()), Default::default());
+        machine.replay(NOW + 1, step(tenure, TargetStep::Mandate { order, terms, missing }));
+        let folded = copied_slots(&machine, tenure);
+        assert!(folded == 0, "K524: a mandate of 0.4.0 has folded the copy");
+    });
+}
+
+#[test]
+#[should_panic(expected = "K250: a checkpoint has folded a copy that may be dead")]
+fn a_checkpoint_folds_no_copy_whose_source_is_silent_since_the_start() {
+    run(async {
+        let (mut machine, tenure) = restarted_target();
+        machine.checkpoint(Vec::new()).await.unwrap();
+        assert!(
+            !machine.view.groups.contains_key(&tenure) || copied_slots(&machine, tenure) == 0,
+            "K250: a checkpoint has folded a copy that may be dead"
+        );
     });
 }
 
