@@ -26,7 +26,7 @@ pub use crate::reply::Reply;
 const SILENT_AFTER: Duration = STATUS_PERIOD.saturating_mul(3).checked_div(2).unwrap();
 
 /// More than the longest chain with its card. Anyone can have a server call one of their choice.
-const ERRAND_BYTES_MAX: usize = 512 << 10;
+pub const ERRAND_BYTES_MAX: usize = 512 << 10;
 
 /// Why no replica answered. The request may or may not have taken effect.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -15,6 +15,7 @@ use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use guildhall_flow::{BulkWindow, CALL_LIMIT, FRAGMENT_BYTES_MIN, RETRY_MAX, Rtt};
 use guildhall_host::{Call, Expected, Frames, Lane, Route};
+use guildhall_link::ERRAND_BYTES_MAX;
 use guildhall_machine::TenureId;
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{Frame, HandoffOutcome, Hint, Problem, PublicKey};
@@ -143,7 +144,9 @@ impl Courier {
         loop {
             let _ = under_way.wait_for(|count| *count > 0).await;
             let (sent, mut moved) = (Instant::now(), net.progress(address));
-            let call = async { self.next(&mut self.call(replica, Lane::Live, &ping).await?).await };
+            let call = async {
+                self.next(&mut self.call(replica, Lane::Live, &ping, ERRAND_BYTES_MAX).await?).await
+            };
             let mut call = std::pin::pin!(timeout(CALL_LIMIT, call));
             let answer = loop {
                 if let Ok(answer) = timeout(2 * rtt.timeout(), &mut call).await {
@@ -197,8 +200,7 @@ impl Courier {
     }
 
     async fn send_to_any(&self, request: &PeerRequest, pace: Pace) -> Result<PeerFrame, Failure> {
-        // Only a source whose offer has been accepted may send fragments.
-        let (body, may_cut) = (request.to_bytes(), !matches!(request, PeerRequest::Offer { .. }));
+        let (body, is_offer) = (request.to_bytes(), matches!(request, PeerRequest::Offer { .. }));
         let (is_bulk, count) = (matches!(pace, Pace::Bulk(_)), self.addresses.len());
         let first = if is_bulk { self.deal() } else { *self.dealt.lock() };
         let mut untried = Vec::from_iter((0..count).map(|step| (first + step) % count));
@@ -220,7 +222,7 @@ impl Courier {
             };
             let send = async {
                 let _place = OptionFuture::from(places.map(Semaphore::acquire)).await;
-                self.send_to(replica, &body, pace, may_cut).await
+                self.send_to(replica, &body, pace, is_offer).await
             };
             failure = tokio::select! {
                 biased;
@@ -239,7 +241,7 @@ impl Courier {
         replica: usize,
         body: &Bytes,
         pace: Pace,
-        may_cut: bool,
+        is_offer: bool,
     ) -> Result<PeerFrame, Failure> {
         let (lane, size, mut turn) = match pace {
             Pace::Bulk(turn) => (Lane::Copy, self.window.borrow().fragment_bytes(), Some(turn)),
@@ -248,10 +250,13 @@ impl Courier {
             }
         };
         let no_answer = || again("the target gave no answer");
-        if body.len() <= size || !may_cut {
+        // Only a source whose offer has been accepted may send fragments.
+        if body.len() <= size || is_offer {
             drop(turn);
+            // An acceptance lists every stream. No other answer is long, and many are awaited at once.
+            let bytes_max = if is_offer { FRAME_BYTES_MAX } else { ERRAND_BYTES_MAX };
             return self
-                .next(&mut self.call(replica, lane, body).await?)
+                .next(&mut self.call(replica, lane, body, bytes_max).await?)
                 .await?
                 .ok_or_else(no_answer);
         }
@@ -286,7 +291,7 @@ impl Courier {
     ) -> Result<Option<PeerFrame>, Failure> {
         let (tenure, attempt) = self.names;
         let body = PeerRequest::Fragment { tenure, attempt, fragment }.to_bytes();
-        let mut frames = self.call(replica, lane, &body).await?;
+        let mut frames = self.call(replica, lane, &body, ERRAND_BYTES_MAX).await?;
         match self.next(&mut frames).await? {
             Some(PeerFrame::Received) => flight.into_iter().for_each(Flight::land),
             answer => return Ok(answer),
@@ -305,10 +310,16 @@ impl Courier {
         Some(Flight { window: &self.window, bytes, began: Instant::now(), has_landed: false })
     }
 
-    async fn call(&self, replica: usize, lane: Lane, body: &Bytes) -> Result<Frames, Failure> {
+    async fn call(
+        &self,
+        replica: usize,
+        lane: Lane,
+        body: &Bytes,
+        answer_bytes_max: usize,
+    ) -> Result<Frames, Failure> {
         let (server, address) = (self.target.0, self.addresses[replica].clone());
         let call = Call { server, address, lane, route: Route::Server, body: body.clone() };
-        Ok(Frames::new(self.replica.host.net.call(call).await.map_err(again)?, FRAME_BYTES_MAX))
+        Ok(Frames::new(self.replica.host.net.call(call).await.map_err(again)?, answer_bytes_max))
     }
 
     async fn next(&self, frames: &mut Frames) -> Result<Option<PeerFrame>, Failure> {

@@ -1,6 +1,7 @@
 //! What one user, home or authority can make a server hold is bounded, and leaves room for others.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
@@ -293,6 +294,32 @@ fn answers_that_an_authority_never_ends_are_held_only_up_to_a_limit() {
         scene.repeat(scene.stream, &"x".repeat(30_000), 30).await;
         let page = wire.ask(&other.key, Operation::Read(whole(scene.stream)));
         assert!(matches!(wire.call(at, &page).await, Frame::Snapshot { .. }));
+    });
+}
+
+#[test]
+fn a_source_reads_no_long_answer_to_a_ping_or_a_piece_of_its_copy() {
+    static PIECE: [u8; 1 << 20] = [0; 1 << 20];
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (target, read) = (scene.site("second").await, Arc::new(AtomicUsize::new(0)));
+        let counted = read.clone();
+        target.alter(move |called, response| {
+            if matches!(called.peer_request(), None | Some(PeerRequest::Offer { .. })) {
+                return response;
+            }
+            let (counted, prefix) = (counted.clone(), (41_u32 << 20).to_le_bytes().to_vec());
+            // Only a call that the source still listens to gets this far.
+            let piece = async move {
+                sleep(seconds(1)).await;
+                counted.fetch_add(1, Relaxed);
+                bytes::Bytes::from_static(&PIECE)
+            };
+            stream::iter([prefix.into()]).chain(stream::once(piece)).boxed()
+        });
+        assert!(scene.owner.hand_off(&target.hint()).await.is_err());
+        assert_eq!(read.load(Relaxed), 0);
+        scene.say("still here").await;
     });
 }
 
