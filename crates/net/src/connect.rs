@@ -5,8 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
-use futures::stream::{FuturesUnordered, StreamExt};
+use futures::future::{BoxFuture, select_all};
 use guildhall_flow::WAIT_LIMIT;
 use guildhall_host::{Lane, NetError, ServerKey, Stage};
 use h2::client::{Connection, SendRequest};
@@ -36,6 +35,8 @@ const CONNECTION_WINDOW_BYTES: u32 = (1 << 31) - 1;
 const FRAME_BYTES_MIN: u32 = 16 << 10;
 /// Calls sent before the server has stated its limit. No server's is lower.
 const FIRST_CALLS_MAX: usize = 100;
+/// Of one name's addresses at once, by a server. Its users' shares of sockets count a name as one.
+const DIALS_MAX: usize = 3;
 
 /// Supplies the byte stream under TLS, for example to delay, throttle or count it.
 pub trait Dial: Send + Sync + 'static {
@@ -234,19 +235,27 @@ async fn dial_any(
         let descriptor = Some(Descriptor::of(&socket));
         Ok((Box::new(socket) as Box<dyn ByteStream>, descriptor, place))
     };
-    let mut attempts = FuturesUnordered::new();
-    let mut candidates = candidates.into_iter();
+    let is_limited = options.identity.is_some() && !is_replica;
+    let (mut attempts, mut candidates) = (Vec::new(), candidates.into_iter());
     loop {
-        attempts.extend(candidates.next().map(dial));
-        let more = candidates.len() > 0;
-        tokio::select! {
-            Some(result) = attempts.next() => {
-                if result.is_ok() || (!more && attempts.is_empty()) {
-                    return result;
-                }
+        if let Some(address) = candidates.next() {
+            if is_limited && attempts.len() == DIALS_MAX {
+                // The first has all the time there is, since the server may only be far.
+                drop(attempts.remove(1));
             }
-            () = sleep(HEAD_START), if more => {}
-            else => return Err(io::ErrorKind::AddrNotAvailable.into()),
+            attempts.push(Box::pin(dial(address)));
+        } else if attempts.is_empty() {
+            return Err(io::ErrorKind::AddrNotAvailable.into());
+        }
+        let more = candidates.len() > 0;
+        let (result, ended) = tokio::select! {
+            biased;
+            (result, ended, _) = select_all(&mut attempts) => (result, ended),
+            () = sleep(HEAD_START), if more => continue,
+        };
+        drop(attempts.remove(ended));
+        if result.is_ok() || (!more && attempts.is_empty()) {
+            return result;
         }
     }
 }
