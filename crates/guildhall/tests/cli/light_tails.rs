@@ -4,6 +4,7 @@ use std::io::{BufRead, BufReader};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use guildhall::local::LocalServer;
 use guildhall_client::{Client, Environment, Options, View};
 use guildhall_net::{NetOptions, system_host};
 use guildhall_protocol::{InviteLink, Profile, SecretKey, TailMode};
@@ -44,18 +45,55 @@ async fn relay(listener: TcpListener, to: String, asked: Arc<AtomicUsize>) {
     }
 }
 
-#[test]
-fn messages_that_wait_share_a_lookup_of_names() {
-    let (world, runtime, asked) = (World::new(), Runtime::new().unwrap(), Arc::default());
+fn relayed_server(world: &World, runtime: &Runtime, asked: &Arc<AtomicUsize>) -> LocalServer {
     let mut server = world.stopped_server("ember", 3);
     for address in &mut server.hint.addresses {
         let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
         let own = std::mem::replace(address, listener.local_addr().unwrap().to_string());
-        runtime.spawn(relay(listener, own, Arc::clone(&asked)));
+        runtime.spawn(relay(listener, own, asked.clone()));
     }
     let public = format!("public_addresses = {:?} #", server.hint.addresses);
     edit_config(&server, "# public_addresses", &public);
     start(&mut server);
+    server
+}
+
+#[test]
+#[should_panic(expected = "K1090: leaves make a reader ask for a name again and again")]
+fn those_who_leave_cast_no_doubt_on_the_names_of_others() {
+    const ROUNDS: u8 = 20;
+    let (world, runtime, asked) = (World::new(), Runtime::new().unwrap(), Arc::default());
+    let server = relayed_server(&world, &runtime, &asked);
+    let (ada, link) = world.guild(&server);
+    let link: InviteLink = link.parse().unwrap();
+    ada.ok("send Guild first");
+    let mut tail = ada.command("tail Guild --light").spawn().unwrap();
+    let mut lines = BufReader::new(tail.stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.ends_with(": first")));
+
+    asked.store(0, Relaxed);
+    for round in 1..=ROUNDS {
+        runtime.block_on(async {
+            let environment = Environment::from(&system_host(NetOptions::user()));
+            let guest = Client::new(SecretKey::from_seed([round; 32]), environment, <_>::default());
+            let session = guest.join(&link, &<_>::default()).await.unwrap();
+            session.group().leave(link.group.stream()).await.unwrap();
+        });
+        ada.ok(&format!("send Guild {round}"));
+        assert!(lines.any(|line| line.ends_with(&format!(": {round}"))));
+    }
+    drop((tail.kill(), tail.wait()));
+    let bytes = asked.load(Relaxed);
+    assert!(
+        bytes < usize::from(ROUNDS) * REQUEST_BYTES / 2,
+        "K1090: leaves make a reader ask for a name again and again: {bytes} bytes"
+    );
+}
+
+#[test]
+fn messages_that_wait_share_a_lookup_of_names() {
+    let (world, runtime, asked) = (World::new(), Runtime::new().unwrap(), Arc::default());
+    let server = relayed_server(&world, &runtime, &asked);
     let (ada, link) = world.guild(&server);
     let link: InviteLink = link.parse().unwrap();
     ada.ok("send Guild first");

@@ -10,6 +10,7 @@ mod harness;
 
 mod equal_draws;
 mod greedy_users;
+mod healed_splits;
 mod lagging_standbys;
 mod last_disks;
 mod late_leaves;
@@ -20,6 +21,7 @@ mod silent_standbys;
 mod slow_phones;
 #[allow(dead_code)]
 mod stage;
+mod stolen_moderators;
 mod strays;
 mod two_histories;
 mod wrong_clocks;

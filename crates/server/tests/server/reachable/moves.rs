@@ -205,6 +205,22 @@ fn members_learn_new_addresses_by_whatever_they_do() {
 }
 
 #[test]
+fn a_member_who_only_writes_learns_new_addresses_while_their_home_is_down() {
+    run(async {
+        let mut scene = Scene::new(Policy::Full).await;
+        let home = scene.home("home").await;
+        let member = scene.resident(&home).await;
+        scene.join(&member).await;
+        home.crash_all();
+        move_server(&mut scene, async |scene| {
+            member.group.send_text(scene.stream, "moved").await.unwrap();
+        })
+        .await;
+        member.group.send_text(scene.stream, "found").await.unwrap();
+    });
+}
+
+#[test]
 fn a_member_who_only_reads_learns_new_addresses_for_all_their_groups_at_that_server() {
     run(async {
         let mut scene = Scene::new(Policy::Full).await;
