@@ -90,3 +90,8 @@ One run each, on a busy machine.
 **Cost.** One system call whenever a connection comes to hold over 16 KiB, and one for each such connection when some are closed.
 
 **What remains.** Past the limit someone must go, so honest readers with most left to read are still closed, and ask again. Only Linux tells the pace.
+
+## Still open
+
+HTTP/2's tables and the 70 MiB of a decoded frame are as they were, for lack of time. To free the tables a server would have to close each idle connection that once had many calls.
+Neither has a test: the first shows only in the allocator's count for a listener's threads, and the second is the size of an honest listing's proof.

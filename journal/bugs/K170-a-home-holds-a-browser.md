@@ -14,3 +14,12 @@ It is no witness either, so a join whose home works makes no request there. The 
 So a silent home leaves them with `Unreachable`. An authority with no web listener cannot be reached by a browser at all.
 
 **Tests.** `clients/typescript/test/browsers.test.ts`, whose expected failure is now a link with no web address. In Chromium, against real servers: `web/test/outages.test.ts` and `trust.test.ts`.
+
+## Why no client can close the rest
+
+Nobody has yet tried to refute this.
+
+- **No web listener.** A browser opens no raw connection and pins no key, so every byte between it and such an authority passes through some other server. If its home is silent and the link names no other web address, it has nobody to call.
+  Only the operator can give the authority a name and a certificate.
+- **The link's server has gone.** A newcomer then knows two web addresses, and both are silent. That is K312, a group with no server left to ask, but it comes sooner: other clients can also ask the link's homes.
+  So this half is open. Web addresses in the answer to `Homes` and in a new version of links would bring browsers level. That was not tried.

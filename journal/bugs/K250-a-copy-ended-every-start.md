@@ -1,6 +1,6 @@
 # K250: a copy that outgrew the memory ended every start
 
-**Fixed.** Found by a model that played scripts on real processes.
+**Narrowed.** Found by a model that played scripts on real processes.
 
 **How it showed.** A group of 150,000 circles was handed to replicas that were killed at 500 MiB, and had not been told of that limit. After the attempt was abandoned, each start replayed the copy's runs from the log, and
 was killed again before it could hear so. In a debug build the replicas came back at 484 to 489 MiB, and so survived by chance.
@@ -15,3 +15,5 @@ was killed again before it could hear so. In a debug build the replicas came bac
 The copy's next step, a checkpoint or a fellow's refill folds them. A discard drops them. With that the replicas came back at 80 to 81 MiB (one run each way).
 
 **What remains.** If the source cannot be asked and a checkpoint falls due first, as for a purge, the runs are folded all the same. That ends when the source answers. A promised copy is always folded.
+Both are open. A checkpoint could store the runs as they were logged, but loads, refills and digests would all have to carry them. That was not tried, for lack of time.
+The expected failure is `a_checkpoint_folds_no_copy_whose_source_is_silent_since_the_start`, in `replica/src/driver/tests.rs`. [K524](K524-a-renewed-mandate-folded-a-dead-copy.md) has what else folded them.

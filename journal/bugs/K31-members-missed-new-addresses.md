@@ -17,6 +17,7 @@ following), `a_server_that_is_restored_...` and `a_user_can_repeat_their_registr
 
 **Cost.** A client with no home makes one more small request beside a live one, at most once in 2 s.
 
-**Not covered.** A client that only writes, and whose home elsewhere is down for all of the moves, learns nothing until that home is back.
+**A writer whose home is down** for all of the moves learnt nothing at first. A direct request now names the serial of the card that it holds, and a newer one is stapled to the answer.
+`a_member_who_only_writes_learns_new_addresses_while_their_home_is_down` shows that in Rust. It was written afterwards, and so was never seen to fail.
 
 **Scripts.** All three pass, with and without their control.

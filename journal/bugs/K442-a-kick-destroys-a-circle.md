@@ -1,6 +1,6 @@
 # K442: a moderator could destroy a guarded group's circles
 
-**Closed.** A circle that a moderator's kick would empty lies dormant for 30 days. The tests are in `crates/server/tests/server/dormant_circles.rs`.
+**Narrowed.** A circle that a moderator's kick would empty lies dormant for 30 days. The tests are in `crates/server/tests/server/dormant_circles.rs`.
 
 A kick or a ban takes a member out of every circle, and a circle with nobody left was erased in five minutes. So the thief of a moderator's key could destroy every circle of plain members.
 
@@ -16,3 +16,17 @@ The owner's ban erases as before, which frees what raiders have filled.
 
 A moderator inside the circle could inherit it by kicking the rest, and then leave. That kick is refused, which shows them only what they can see.
 An accomplice whom the circle has let in can still inherit it, and is then its owner like any heir.
+
+## Open: what the thief can still destroy
+
+`crates/server/tests/known/stolen_moderators.rs` has two expected failures. In one a moderator purges all 3,072 of the owner's recent messages. In the other their kick makes an accomplice a circle's owner, who sets a retention of a minute.
+
+No server can tell a thief's entry from the moderator's own. But it can tell whom the entry hits, so this is no impossibility. None of these was built: each is a new rule of moderation, and there was no time.
+
+| Option | What it needs |
+|---|---|
+| Count purged messages of members who are over a week old, as old messages are counted | The author of each slot in a range. Applying reads no disk, and an entry cites only its first slot. |
+| Count kicks and bans of such members likewise | A number, and a meter in the fold. Raiders who wait a week then need the owner. |
+| An heir by a moderator's kick cannot erase much for 30 days | The heir's warrant would have to show when and how the owner went, in both clients |
+
+Bans have no test, since no number of them is yet the right one. The owner can lift each, but the member comes back with a new floor, and without their role and shared circles.

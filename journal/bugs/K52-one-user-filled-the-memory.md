@@ -54,4 +54,14 @@ Like a full disk, the refusal shows that the group and its server hold much, hid
 - A group that is larger than the greedy one is refused before it. While one group holds over a quarter of the memory, the server takes no handoffs.
 - Once a user has filled the room for chains of over 64 records, honest ones of that length are kept only in memory there.
 - Someone who may found groups can leave a long chain behind with each that they hand away.
-- A handoff's target can answer each of its source's calls with 48 MiB, and a thin answer that waits for its batches is held as decoded.
+- A thin answer that waits for its batches is held as decoded.
+
+## A target's long answers
+
+A source took frames of 48 MiB on every call to a handoff's target or a standby: each ping, piece and fragment. Only an acceptance, which lists the streams, can honestly be long.
+
+**Fix.** The others are held to an errand's 512 KiB. The longest honest one has 1,024 numbers, so it costs nothing.
+
+**Test.** `a_source_reads_no_long_answer_to_a_ping_or_a_piece_of_its_copy`, in `bounded/greed.rs`. Before, the source went on reading 95 answers that announced 41 MiB each.
+
+**Still open,** untried and with no test: an offer's answer may be 48 MiB, once for each handoff under way, and the list above. A chain that finds no room costs a lookup after a restart, and no answer is wrong.

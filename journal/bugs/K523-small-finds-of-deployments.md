@@ -12,3 +12,6 @@
 | Six tabs behind nginx used up the browser's connections. | The manual requires HTTP/2, and a site is shipped. | `test_nginx.py` |
 
 A quota on the processor lets readers of history stall joins, by the kernel's documents. That was not run. The manual advises weights, and the manifest sets no quota.
+
+**That one is open.** No test in CI can show it: simulated work takes no time, and a real quota needs the right to make a control group.
+A fix would read the quota and pace the threads for history by the processor time that the others leave of it. It was not tried.

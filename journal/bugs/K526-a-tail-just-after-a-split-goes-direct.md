@@ -20,3 +20,6 @@ But users now get past a home that is cut off sooner, so one can be told `CutOff
 
 A second reader, a model, left out the leave and the join, and opened the tail as the relay was mended. It then went direct in 4 runs of 4 with 0.4.0, and in 4 of 4 at `aa2afcf0`.
 Their homes had a trunk again after 1.0 to 3.1 s, and after 2.1 to 2.9 s. The tail is placed within 0.6 s, so a handshake each second would often come too late as well.
+
+**Expected failure:** `crates/server/tests/known/healed_splits.rs`. The tail is still direct 15 s after the split has ended, and back at its home after 90 s.
+That rest is rule 9 of the protocol's routing, in both libraries, and was left as it is: it keeps a home that flaps from moving all its tails each time.

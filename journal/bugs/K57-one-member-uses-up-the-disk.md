@@ -109,3 +109,11 @@ a write waits 7.5 s beside 3,000 emptied circles, and 7 ms beside none.
 - By reading, many keys can still use up the plain members' allowances, and large writes whose callers hang up can fill the log's queue.
 - By reading, a handoff's copy is charged to no share. It may leave the target's groups a quarter of the reserve, at most 128 MiB, where a flood leaves an eighth of the disk.
   The two differ much only on disks of many GiB, and only those whom `allow.handoffs` names can do it. It was not reproduced.
+
+## Allowances and copies
+
+**Open.** The crowd that uses up the plain members' room is now shown: `a_member_can_leave_a_full_server_whatever_a_crowd_has_removed`, an expected failure in `known/greedy_users.rs`.
+Each of 300 members sends each replica one purge that is refused, and another then cannot leave. Refusing those before the log would only have the crowd retract in earnest.
+The fix would be to set aside the room for a leave at each join, so that the reserve grows with the rosters. It was not tried.
+
+A handoff's copy is still charged to no share, and has no test.

@@ -19,4 +19,22 @@ A link that nobody uses already makes way for a new one.
 
 **Cost.** On a home with few open files, a user's hints are asked a few at a time, so dead ones delay the live one by a second or two.
 
-**What remains**, by reading. A name with many addresses counts as one. And nothing but the 1,024 requests that a user may have waiting bounds the trunks that they have their home open to mocks.
+## A name with many addresses
+
+It counts as one place, and its eight addresses took eight sockets. **Narrowed:** a server now dials the first and the two latest. So the lookups of a replica's own users, which have a sixth of the places, take at most half of the sockets.
+Those that the home's other processes pass on have a third more, and could still take the rest.
+
+**Cost.** Of a name with four or more silent or far addresses, those in the middle get 500 ms each to connect. Users, and calls to fellow replicas, are as before.
+
+**Test**, which failed before: `crates/net/tests/many_addresses.rs`.
+
+## Open: trunks to mocks
+
+Nothing but the 1,024 requests that a user may have waiting bounds the trunks that they have their home open. `one_users_trunks_leave_their_home_a_socket_for_a_healthy_authority`, an expected failure in `sockets.rs`, shows it on loopback:
+with 64 sockets, one user's made-up groups make the home answer another's lookup of a healthy group with `UnknownGroup`.
+
+| Option, judged by reading | Verdict |
+|---|---|
+| A request holds a place until its trunk is open, as an inquiry does | A trunk outlives its request, and a mock that answers keeps it for good |
+| Charge each trunk to the user who opened it | Trunks are shared, so the first user of a popular authority would pay for all |
+| When sockets run short, close the trunks that serve fewest accounts | It seems right. A trunk does not yet know its accounts, and there was no time. |
