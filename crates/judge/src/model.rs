@@ -7,6 +7,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::fold::{Breach, State};
 use crate::record::{Digest, Fact, Micros, Names, Slot, StartingStream, UserNumber, Values, Write};
 
+/// An emptied circle keeps its messages for so long.
+const EMPTY_S: u32 = 300;
+
 /// One unbroken membership of a stream.
 #[derive(Clone, Copy, Debug)]
 pub struct Stay {
@@ -117,6 +120,8 @@ pub struct StreamModel<'a> {
     members: FxHashMap<UserNumber, Membership>,
     values: Vec<(u64, Values)>,
     closings: Vec<(UserNumber, u64)>,
+    /// The leaves, kicks and bans that spare none of their user's circles.
+    expulsions: FxHashMap<UserNumber, Vec<u64>>,
     purges: Purges,
     saved: Knowledge,
     prefixes: Vec<Prefix>,
@@ -149,6 +154,7 @@ impl<'a> StreamModel<'a> {
             members,
             values,
             closings: Vec::new(),
+            expulsions: FxHashMap::default(),
             purges,
             saved,
             prefixes,
@@ -170,14 +176,21 @@ impl<'a> StreamModel<'a> {
                 state.breaches.push((position, Breach::RepeatedEntry));
             }
             state.moderate(position, slot);
-            if let Fact::Close(user) = slot.fact {
-                self.closings.push((user, position));
+            match slot.fact {
+                Fact::Close(user) if state.has_only(user) => self.closings.push((user, position)),
+                Fact::Remove(user) | Fact::Ban(user)
+                    if !state.spares_circles(slot.author, user) =>
+                {
+                    self.expulsions.entry(user).or_default().push(position)
+                }
+                _ => {}
             }
             match slot.fact {
                 Fact::Message => {}
                 Fact::Expire { before } => {
-                    let kept_s =
-                        if state.is_empty() { Some(0) } else { state.settings.retention_s };
+                    let is_spent = state.is_empty()
+                        && state.settings.closed.is_none_or(|(_, at)| at + EMPTY_S < slot.time);
+                    let kept_s = if is_spent { Some(0) } else { state.settings.retention_s };
                     let newest = before.checked_sub(1).and_then(|newest| self.slot(newest));
                     let age_s = newest.map_or(u32::MAX, |old| slot.time.saturating_sub(old.time));
                     if kept_s.is_none_or(|kept_s| age_s < kept_s) {
@@ -266,10 +279,15 @@ impl<'a> StreamModel<'a> {
         latest(&self.members.get(&user)?.rows, position)
     }
 
-    /// Where the circle was closed in the name of `user` during `stay`.
+    /// Where the circle was closed with nobody in it but `user`, during `stay`.
     pub fn closings(&self, user: UserNumber, stay: &Stay) -> impl Iterator<Item = u64> {
         let own = self.closings.iter().filter(move |it| it.0 == user && stay.holds_at(it.1));
         own.map(|(_, position)| *position)
+    }
+
+    /// Where `user` left, or was kicked or banned by someone whom the guard does not bind.
+    pub fn expulsions(&self, user: UserNumber) -> &[u64] {
+        self.expulsions.get(&user).map_or(&[], Vec::as_slice)
     }
 
     pub fn stays(&self, user: UserNumber) -> &[Stay] {

@@ -181,6 +181,8 @@ pub fn slot(users: &mut impl Numbering, commit: &Commit) -> Slot {
             | Fact::SetName(..)
             | Fact::SetHome(..)
             | Fact::SetProfile(..)
+            | Fact::Remove(_)
+            | Fact::Ban(_)
     );
     Slot {
         id: digest(&commit.id().0),

@@ -27,6 +27,8 @@ pub enum Rule {
     Atomic,
     /// Nothing is left out of a page or a tail, or repeated in it.
     NoGaps,
+    /// A tail that stays open reaches all that was saved.
+    Delivered,
     /// Purged messages are withheld, and nothing else is.
     Withheld,
     /// Nobody gets in without the right, or is sent what lies below their floor, in another stream

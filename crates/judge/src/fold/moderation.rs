@@ -36,6 +36,16 @@ impl State<'_> {
         }
     }
 
+    /// Whether the removal of `user` by `author` is a moderator's under the guard, which empties no circle.
+    pub fn spares_circles(&self, author: Option<UserNumber>, user: UserNumber) -> bool {
+        let row = author.filter(|author| *author != user).and_then(|author| self.row(author));
+        self.settings.rules.guarded && row.is_some_and(|row| row.role == Role::Moderator)
+    }
+
+    pub fn has_only(&self, user: UserNumber) -> bool {
+        self.roster.keys().eq([&user])
+    }
+
     fn keeps_rules(&mut self, &Slot { time, author, ref fact, .. }: &Slot) -> bool {
         use Fact::*;
         let rules = self.settings.rules;

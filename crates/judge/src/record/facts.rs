@@ -147,7 +147,7 @@ pub struct Slot {
     pub entry: u64,
     /// In seconds since 1970.
     pub time: u32,
-    /// Of a message that is not withheld, a purge, or a change of a setting or a name.
+    /// Of a message that is not withheld, a purge, a removal, or a change of a setting or a name.
     pub author: Option<UserNumber>,
     pub fact: Fact,
 }

@@ -73,7 +73,7 @@ impl Judge<'_> {
                 let owed = stay.map(|stay| stay.removed.unwrap_or(saved).min(saved));
                 let problem =
                     format_args!("a tail of {stream} stopped at {positions:?} of {saved}");
-                self.check(Rule::NoGaps, Some(positions.end) > owed, subject, problem);
+                self.check(Rule::Delivered, Some(positions.end) > owed, subject, problem);
             }
             ReadKind::Screen(mode, wanted) if model.slots.is_some() => {
                 let is_purge =
@@ -190,7 +190,7 @@ fn messages_in(model: &StreamModel, Range { start, end }: Range<u64>) -> impl It
 }
 
 /// Whether a stay was not known to be over before `from`, and can have begun by `to`.
-fn may_overlap(model: &StreamModel, stay: &Stay, from: Micros, to: Micros) -> bool {
+pub(super) fn may_overlap(model: &StreamModel, stay: &Stay, from: Micros, to: Micros) -> bool {
     stay.removed.is_none_or(|removed| model.saved_before(from) < Some(removed))
         && model.made_after(stay.joined) <= Some(to)
 }

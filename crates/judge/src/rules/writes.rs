@@ -2,6 +2,7 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::runs::may_overlap;
 use super::{Judge, Subject};
 use crate::Rule;
 use crate::model::Stay;
@@ -94,7 +95,13 @@ impl Judge<'_> {
         let problem = format_args!("{:?} was sent, and {:?} read back", write.fact, slot.fact);
         self.check(Rule::Fold, slot.fact == write.fact, subject, problem);
         if is_traffic(&write.fact) {
-            let is_member = model.stay_at(write.author, position).is_some();
+            // A dormant circle keeps the row of someone who is out of the group.
+            let (group, skew) = (self.evidence.group(subject.group), self.evidence.record.skew);
+            let (from, to) =
+                (model.sent(position).unwrap_or(write.sent) - skew, write.answered + skew);
+            let mut stays = group.stays(write.author).iter();
+            let is_member = model.stay_at(write.author, position).is_some()
+                && (group.slots.is_none() || stays.any(|stay| may_overlap(group, stay, from, to)));
             let problem = format_args!("a stranger wrote slot {position} of stream {stream}");
             self.check(Rule::Private, is_member, subject, problem);
         }
@@ -127,7 +134,7 @@ impl Judge<'_> {
     }
 
     /// Whoever leaves a group leaves its circles in the same step, even if they return later, unless
-    /// that step closes one in their name.
+    /// it is a moderator's under the guard, and closes one that they are alone in.
     fn check_circle_follows_group(&mut self, subject: Subject, stream: StreamNumber) {
         let (evidence, skew) = (self.evidence, self.evidence.record.skew);
         let (circle, group) = (evidence.stream(stream), evidence.group(subject.group));
@@ -142,7 +149,8 @@ impl Judge<'_> {
             };
             before >= Some(stay.joined)
                 && stay.removed.is_none_or(is_late)
-                && circle.closings(user, stay).all(|at| before >= Some(at) || is_late(at))
+                && (group.expulsions(user).contains(&left)
+                    || circle.closings(user, stay).all(|at| before >= Some(at) || is_late(at)))
         };
         for user in circle.users() {
             let mut removals = group.stays(user).iter().filter_map(|stay| stay.removed).peekable();
@@ -150,11 +158,14 @@ impl Judge<'_> {
             if !is_outside && removals.peek().is_none() {
                 continue;
             }
+            let (expulsions, last) = (group.expulsions(user), group.stays(user).last());
+            let is_spared = last.is_some_and(|last| expulsions.iter().all(|at| *at < last.joined));
             let stayed = is_outside
                 && circle
                     .stay_at(user, u64::MAX)
-                    .is_some_and(|it| circle.closings(user, &it).next().is_none())
+                    .is_some_and(|it| !is_spared || circle.closings(user, &it).next().is_none())
                 || removals
+                    .chain(expulsions.iter().copied())
                     .any(|left| circle.stays(user).iter().any(|stay| outlasts(user, stay, left)));
             let problem = format_args!("someone outside the group stayed in stream {stream}");
             self.check(Rule::Private, !stayed, Subject { user: Some(user), ..subject }, problem);

@@ -47,7 +47,7 @@ impl Gate {
             Rule::Authority | Rule::Honest => Self::Authority,
             Rule::Fold => Self::Fold,
             Rule::Current | Rule::Atomic => Self::Atomic,
-            Rule::NoGaps => Self::NoGaps,
+            Rule::NoGaps | Rule::Delivered => Self::NoGaps,
             Rule::Withheld | Rule::Timely | Rule::Erased => Self::Withheld,
             Rule::Private => Self::Allowed,
             Rule::Hidden => Self::Hidden,
@@ -66,6 +66,9 @@ pub struct Tally {
     /// Those violations in which the final reading failed, so that no loss is shown.
     #[serde(skip_serializing_if = "is_zero")]
     pub unread: u64,
+    /// Those in which a tail stood still, and left nothing out.
+    #[serde(skip)]
+    pub stalled: u64,
     /// Violations by a server under a fault marked `beyond_brief`, or seen by its clients.
     #[serde(skip_serializing_if = "is_zero")]
     pub beyond_brief: u64,
@@ -106,6 +109,7 @@ impl Gates {
             tally.checked += more.checked;
             tally.violations += more.violations;
             tally.unread += if rule == Rule::Readable { more.violations } else { 0 };
+            tally.stalled += if rule == Rule::Delivered { more.violations } else { 0 };
             tally.beyond_brief += more.excused;
         }
         for (found, mark) in [(verdict.violations, ""), (verdict.excused, "marked beyond_brief: ")]
@@ -124,6 +128,7 @@ impl Gates {
             tally.checked += more.checked;
             tally.violations += more.violations;
             tally.unread += more.unread;
+            tally.stalled += more.stalled;
             tally.beyond_brief += more.beyond_brief;
             tally.examples.extend(more.examples);
         }

@@ -1,8 +1,8 @@
 //! What a rescue takes out of a run's record, and what it cost.
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::plan::Plan;
+use crate::plan::{Plan, micros};
 use crate::record::*;
 
 /// The rescues that were done.
@@ -19,26 +19,9 @@ pub fn apply(plan: &Plan, starting: &[StartingStream], record: &mut Record) -> O
     let group_of = |stream| plan.stream(stream).group;
     let lost = record.answers.apply_losses(starting, group_of, &ordered);
 
-    // Whoever's admission or removal is lost may rightly be refused, or get in.
-    let snapshots = &record.answers.lost_snapshots;
-    let readers = FxHashSet::from_iter(snapshots.iter().map(|it| (it.group, it.reader)));
-    let has_lost_join = |it: &&Visit| {
-        matches!(it.purpose, Purpose::Join { .. } | Purpose::SecondDevice | Purpose::Rejoin)
-            && readers.contains(&(it.group, it.user))
-    };
-    let removed = lost.iter().filter_map(|write| match write.fact {
-        Fact::Remove(user) | Fact::Ban(user) => Some((group_of(write.stream), user)),
-        _ => None,
-    });
-    let joined = record.visits.iter().filter(has_lost_join).map(|it| (it.group, it.user));
-    let unsure = FxHashSet::from_iter(joined.chain(removed));
-    for visit in record.visits.iter_mut().filter(|it| unsure.contains(&(it.group, it.user))) {
-        visit.circles.clear();
-        if visit.outcome == Outcome::Refused || visit.purpose == Purpose::BannedRejoin {
-            visit.outcome = Outcome::Abandoned;
-        }
-    }
+    rescues.iter().for_each(|rescue| excuse_visits(plan, record, rescue, &lost));
 
+    let snapshots = &record.answers.lost_snapshots;
     let reach = |rescue: &Handoff| {
         let faults = record.faults.iter().filter(|fault| {
             (fault.server, fault.whole_server) == (rescue.from, true)
@@ -56,6 +39,52 @@ pub fn apply(plan: &Plan, starting: &[StartingStream], record: &mut Record) -> O
         snapshots.len()
     ));
     reach
+}
+
+/// Whoever's admission `rescue` lost is rightly refused from then until they join again. Whoever's
+/// removal it lost was rightly refused until then, and may get in afterwards.
+fn excuse_visits(plan: &Plan, record: &mut Record, rescue: &Handoff, lost: &[Write]) {
+    let (Record { visits, answers, .. }, group) = (record, rescue.group);
+    let snapshots = answers.lost_snapshots.iter().filter(|it| it.group == group);
+    let readers = FxHashSet::from_iter(snapshots.map(|it| it.reader));
+    let (mut unjoined, mut back) = (FxHashSet::default(), FxHashMap::default());
+    for visit in visits.iter_mut().filter(|it| it.group == group && readers.contains(&it.user)) {
+        if !matches!(visit.purpose, Purpose::Join { .. } | Purpose::SecondDevice | Purpose::Rejoin)
+        {
+            continue;
+        }
+        if visit.outcome == Outcome::Finished && visit.tenure > rescue.tenure {
+            let since = back.entry(visit.user).or_insert(visit.ended);
+            *since = visit.ended.min(*since);
+        } else {
+            unjoined.insert(visit.user);
+            visit.circles.clear();
+        }
+    }
+    let (mut removed, mut banned) = (FxHashMap::default(), FxHashSet::default());
+    for write in lost.iter().filter(|it| it.stream == plan.group(group).groupwide) {
+        let (Fact::Remove(user) | Fact::Ban(user)) = write.fact else { continue };
+        let since = removed.entry(user).or_insert(write.sent);
+        *since = write.sent.min(*since);
+        banned.extend((write.fact == Fact::Ban(user)).then_some(user));
+    }
+    // A client learns of the rescue within its deadline.
+    let heard = rescue.ended + micros(plan.scenario.clients.deadline_s);
+    for visit in visits.iter_mut().filter(|it| it.group == group) {
+        let (user, began, ended) =
+            (&visit.user, visit.scheduled - answers.skew, visit.ended + answers.skew);
+        let is_after = ended >= rescue.requested;
+        let is_unjoined =
+            is_after && unjoined.contains(user) && back.get(user).is_none_or(|at| began <= *at);
+        let is_removed = began <= heard && removed.get(user).is_some_and(|at| *at <= ended);
+        let is_excused = match visit.purpose {
+            Purpose::BannedRejoin => is_after && banned.contains(user),
+            _ => visit.outcome == Outcome::Refused && (is_unjoined || is_removed),
+        };
+        if is_excused {
+            visit.outcome = Outcome::Abandoned;
+        }
+    }
 }
 
 /// The longest time from an order to rescue until the new tenure had let someone in.

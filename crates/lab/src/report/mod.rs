@@ -166,7 +166,10 @@ impl Report {
     pub fn exit_status(&self) -> u8 {
         // A client with no socket is late, and its tail stands still, whatever the servers do.
         let is_own_doing = |gate| {
-            self.lacked_sockets && matches!(gate, Gate::EveryoneIn | Gate::Paging | Gate::NoGaps)
+            let tally = self.gates.tally(gate);
+            self.lacked_sockets
+                && (matches!(gate, Gate::EveryoneIn | Gate::Paging)
+                    || tally.stalled == tally.violations)
         };
         if !self.gates.failed().into_iter().all(is_own_doing) {
             1

@@ -1,5 +1,6 @@
 //! Plants one fault at a time in a sound history, and expects exactly the right gates to fail.
 
+mod excuses;
 mod figures;
 mod history;
 mod light;
