@@ -13,4 +13,4 @@ land, since all else needs the access that is missing. The window is a minute af
 | A join | It is not signed anew once its turn is over. One that was really lost finds the same turn, or an earlier one. |
 | A circle's creation | It is never signed anew. Nothing can show whether the circle is there. The new one had another id, so the circle's other lost commits were refused in any case. |
 
-The test is `a_join_and_a_circle_that_survive_out_of_their_authors_sight_do_not_land_twice` in `server/losses.rs`. TypeScript's twin has no test of its own, since that needs two minutes of real time.
+The test is `a_join_and_a_circle_that_survive_out_of_their_authors_sight_do_not_land_twice` in `server/losses.rs`. TypeScript's twin needs 150 s of real time, so it is the rule `unseenSurvivorsLandOnce` in `checks/`.

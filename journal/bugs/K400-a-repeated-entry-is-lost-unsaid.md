@@ -9,4 +9,4 @@
 
 **Fix.** Whatever commit `repeat` finds takes the lost one's place, and only an entry with no commit is dropped.
 
-The second case is a test in `server/tests/server/losses.rs`. The first needs a restore between two requests of one call: its seed failed before the fix and passed with it, and it has no test of its own.
+The second case is a test in `server/tests/server/losses.rs`. The first needs a restore between two requests of one call: its seed failed before the fix and passed with it, and `losses_in_calls.rs` stages it at each moment of the call. `repeat` has been rewritten since, so that test was not seen to fail.

@@ -40,4 +40,4 @@ Two tests that are newer than 0.5.0 were loosened too. `lost-stays.test.ts` dema
 
 ## Since then
 
-The limit of `a_new_group_circle…` is 34 KiB, and `an_owner_who_saw_the_release…` checks again that the number rose. The other looser ones stand.
+The limit of `a_new_group_circle…` is 34 KiB, and `an_owner_who_saw_the_release…` checks again that the number rose. The other six were [restored](loosened-checks-restored.md).

@@ -5,7 +5,7 @@ import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { test } from "node:test";
 import { launchIn } from "./browser.js";
-import { cluster, join, member, messages, press, say, sees } from "./stage.js";
+import { cluster, join, member, messages, newcomer, press, say, sees } from "./stage.js";
 
 async function resent(group: string, texts: readonly string[]): Promise<void> {
   for (const end = Date.now() + 60_000; Date.now() < end && (await messages(group)).length < texts.length; );
@@ -37,6 +37,15 @@ test("a lost message and a lost change of name are offered, and land once", asyn
   await sees(page, "#check-tail.passed");
   assert.deepEqual(await messages("Restored"), ["kept", "taken", "later"]);
   assert.equal(await page.locator("#problem").textContent(), "");
+});
+
+test("a join that the page can no longer look for is not called lost for certain", async (context) => {
+  const [link, page] = [await cluster.found("Unsure"), await newcomer(context)];
+  const restore = await cluster.backUpEmber();
+  await join(page, link);
+  await sees(page, "#check-tail.passed");
+  await restore();
+  await sees(page, "#lost", "may have lost 1 commit of yours: your join");
 });
 
 test("a loss that was declared while the page was closed is told at the next visit, once", async (context) => {

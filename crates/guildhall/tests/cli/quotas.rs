@@ -11,6 +11,26 @@ use crate::backups::config;
 use crate::fixture::*;
 use crate::fronts::add_front;
 
+/// Clients can reach one replica only, so the no is final however busy the machine.
+#[test]
+fn a_write_that_only_one_replica_has_turned_away_is_refused_for_certain() {
+    let world = World::new();
+    let mut server = world.stopped_server("ember", 3);
+    edit_config(&server, "# [quotas]", "[quotas]\nmember_circles = 1");
+    let absent = world.stopped_server("absent", 3);
+    server.hint.addresses[1..].clone_from_slice(&absent.hint.addresses[1..]);
+    let rest = std::fs::read_to_string(server.config_file()).unwrap();
+    let config = format!("public_addresses = {:?}\n{rest}", server.hint.addresses);
+    std::fs::write(server.config_file(), config).unwrap();
+    start(&mut server);
+    let (ada, link) = world.guild(&server);
+    let bot = world.member("bot", &link);
+    bot.ok("circle create Guild One");
+    bot.fails("circle create Guild Two", Kind::Refused, "as many circles as you may");
+    admin(&world, &server, "group block Guild --reason unlawful");
+    ada.fails("send Guild refused", Kind::Refused, "has blocked this group");
+}
+
 #[test]
 fn a_members_quotas_hold_through_a_failover_until_they_are_exempt() {
     let world = World::new();

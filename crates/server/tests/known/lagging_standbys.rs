@@ -14,6 +14,7 @@ async fn is_level(scene: &Scene) -> bool {
 #[test]
 #[should_panic(expected = "K935: the standby stays behind")]
 fn a_standby_with_room_for_one_copy_catches_up_after_a_burst() {
+    lift_quotas();
     run(async {
         let (scene, standby) = scene_with_standby_of(112).await;
         for _ in 0..30 {

@@ -324,7 +324,7 @@ impl Liar {
                 )
             }
         };
-        (dice.one_in(2) && self.tries(made)).then_some((made, run))
+        self.tries(made).then_some((made, run))
     }
 
     /// An honest target must not become ready with a false run.

@@ -55,6 +55,7 @@ async fn head(scene: &Scene) -> u64 {
 
 #[test]
 fn new_keys_in_many_circles_reach_the_disk_although_the_log_has_hardly_grown() {
+    lift_quotas();
     run(async {
         let scene = Scene::new(Policy::Full).await;
         shrink(&scene.first, 16 * MIB).await;
@@ -71,6 +72,7 @@ fn new_keys_in_many_circles_reach_the_disk_although_the_log_has_hardly_grown() {
 
 #[test]
 fn renewals_and_new_keys_take_no_room_that_stays() {
+    lift_quotas();
     run(async {
         let scene = Scene::new(Policy::Full).await;
         shrink(&scene.first, 2 * MIB).await;
@@ -153,7 +155,7 @@ async fn join_with(scene: &Scene, user: &User, home: Hint) -> Frame {
 #[test]
 fn a_refused_join_commits_no_addresses() {
     run(async {
-        let scene = Scene::with_quotas(1).await;
+        let scene = Scene::seeded(1, Policy::Full).await;
         let user = scene.user();
         join_with(&scene, &user, addresses(0)).await;
         let before = head(&scene).await;
@@ -168,7 +170,7 @@ fn a_refused_join_commits_no_addresses() {
 #[test]
 fn leaving_and_joining_with_ever_new_addresses_meets_the_quota_and_a_plain_join_does_not() {
     run(async {
-        let scene = Scene::with_quotas(1).await;
+        let scene = Scene::seeded(1, Policy::Full).await;
         let user = scene.user();
         for number in 0.. {
             match join_with(&scene, &user, addresses(number)).await {
@@ -185,7 +187,7 @@ fn leaving_and_joining_with_ever_new_addresses_meets_the_quota_and_a_plain_join_
 #[test]
 fn a_home_cannot_fill_a_group_with_its_cards() {
     run(async {
-        let scene = Scene::with_quotas(1).await;
+        let scene = Scene::seeded(1, Policy::Full).await;
         join_with(&scene, &scene.user(), addresses(0)).await;
         let announce = async |serial: usize| {
             let (hint, serial) = (addresses(serial), serial as u64);
@@ -210,7 +212,7 @@ fn a_home_cannot_fill_a_group_with_its_cards() {
 #[test]
 fn an_entry_enters_the_log_once_however_often_it_is_sent() {
     run(async {
-        let scene = Scene::with_quotas(1).await;
+        let scene = Scene::seeded(1, Policy::Full).await;
         let (user, wire) = (scene.member().await, scene.wire(None));
         let send = async |entry: &Addressed| {
             let request = wire.submit(vec![entry.clone(); 4]);

@@ -67,6 +67,7 @@ fn a_home_with_no_room_for_accounts_says_so_to_its_operator_and_to_a_newcomer() 
 
 #[test]
 fn a_group_cannot_grow_past_its_servers_memory_or_take_that_of_others() {
+    lift_quotas();
     run(async {
         let scene = Scene::new(Policy::Full).await;
         shrink(&scene.first, 16 * MIB).await;
@@ -109,6 +110,7 @@ fn a_group_cannot_grow_past_its_servers_memory_or_take_that_of_others() {
 /// With no quotas, one key stands for a crowd that has waited for a day.
 #[test]
 fn members_who_fill_their_circles_keep_nobody_from_joining_or_talking() {
+    lift_quotas();
     run(async {
         let scene = Scene::new(Policy::Full).await;
         shrink(&scene.first, 16 * MIB).await;
@@ -143,6 +145,7 @@ fn members_who_fill_their_circles_keep_nobody_from_joining_or_talking() {
 
 #[test]
 fn bans_of_nobody_and_last_blocks_count_but_a_removal_is_never_refused() {
+    lift_quotas();
     run(async {
         let scene = Scene::new(Policy::Full).await;
         shrink(&scene.first, 8 * MIB).await;
@@ -347,6 +350,7 @@ fn assert_that_the_room_tells_nothing(memory_bytes: u64, hidden: u64) {
 
 #[test]
 fn the_room_that_is_left_does_not_tell_of_fewer_circles_than_it_varies_by() {
+    lift_quotas();
     assert_that_the_room_tells_nothing(8 * MIB, 3);
 }
 
@@ -365,7 +369,7 @@ fn the_room_that_is_left_does_not_tell_how_many_circles_are_hidden() {
     for (memory_mib, most) in [(2, 1), (64, 2), (512, 23)] {
         for makers in [0, 3, 20] {
             run(async move {
-                let scene = Scene::with_quotas(makers).await;
+                let scene = Scene::seeded(makers, Policy::Full).await;
                 shrink(&scene.first, memory_mib * MIB).await;
                 for number in 0..20 {
                     let member = scene.member().await;
@@ -385,6 +389,7 @@ fn the_room_that_is_left_does_not_tell_how_many_circles_are_hidden() {
 #[test]
 #[should_panic(expected = "K119: a crowd of keys counted hidden circles")]
 fn enough_keys_to_fill_the_group_cannot_tell_how_much_is_hidden() {
+    lift_quotas();
     assert_that_the_room_tells_nothing(2 * MIB, 12);
 }
 
@@ -411,6 +416,7 @@ async fn watch_at_the_limit(scene: &Scene, alice: &User) -> (u32, bool) {
 /// At a sharp limit she sees every one. The edges leave her about one in fifty.
 #[test]
 fn a_member_cannot_keep_the_group_within_one_circle_of_its_limit() {
+    lift_quotas();
     run(async {
         let scene = Scene::new(Policy::Full).await;
         shrink(&scene.first, 16 * MIB).await;
@@ -426,6 +432,7 @@ fn a_member_cannot_keep_the_group_within_one_circle_of_its_limit() {
 #[test]
 #[should_panic(expected = "K119: she saw one circle go")]
 fn a_member_who_keeps_the_group_at_its_limit_sees_no_hidden_circle_go() {
+    lift_quotas();
     run(async {
         let scene = Scene::new(Policy::Full).await;
         shrink(&scene.first, MIB).await;

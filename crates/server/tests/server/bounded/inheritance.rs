@@ -25,6 +25,7 @@ fn forget_shares(site: &Site) {
 
 #[test]
 fn groups_that_had_most_of_the_memory_go_on_and_no_restart_gives_them_more() {
+    lift_quotas();
     run(async {
         let scene = Scene::new(Policy::Full).await;
         let (site, wire) = (&scene.first, scene.wire(None));

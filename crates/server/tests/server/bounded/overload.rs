@@ -138,6 +138,7 @@ fn a_source_may_have_only_so_many_pieces_of_a_copy_under_way() {
 
 #[test]
 fn an_honest_copy_over_a_long_link_to_slow_disks_meets_no_limit() {
+    lift_quotas();
     run(async {
         let scene = Scene::new(Policy::Full).await;
         scene.repeat(scene.stream, &"x".repeat(30_000), 2000).await;

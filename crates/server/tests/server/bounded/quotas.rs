@@ -12,7 +12,7 @@ use crate::harness::*;
 
 /// A group so large that a newcomer has the least quota.
 async fn large_scene() -> Scene {
-    let scene = Scene::with_quotas(1).await;
+    let scene = Scene::seeded(1, Policy::Full).await;
     join_all((0..2048).map(|_| scene.member())).await;
     scene
 }
@@ -88,7 +88,7 @@ fn a_refused_entry_counts_once_however_often_it_is_sent() {
 #[test]
 fn a_bot_that_comes_to_a_small_group_works_at_once() {
     run(async {
-        let scene = Scene::with_quotas(1).await;
+        let scene = Scene::seeded(1, Policy::Full).await;
         let bot = scene.member().await;
         let sent =
             join_all((0..10_000).map(|_| bot.group.send_text(scene.stream, "a result"))).await;
@@ -99,7 +99,7 @@ fn a_bot_that_comes_to_a_small_group_works_at_once() {
 #[test]
 fn one_who_returns_to_a_large_group_takes_all_their_words_back_and_can_still_talk() {
     run(async {
-        let scene = Scene::with_quotas(1).await;
+        let scene = Scene::seeded(1, Policy::Full).await;
         let (user, stream) = (scene.member().await, scene.stream);
         let sent = join_all((0..3000).map(|_| user.group.send_text(stream, "a regret"))).await;
         assert!(sent.iter().all(Result::is_ok));
@@ -148,7 +148,7 @@ const NO_VIEW: View = View { first_screen: 0, streams: None, tail: None };
 
 /// 100 raiders on 8 MiB, who stand for 5,000. Each has a circle, and the link is to them all.
 async fn dens() -> (Scene, Vec<(User, StreamId)>, InviteLink) {
-    let scene = Scene::with_quotas(1).await;
+    let scene = Scene::seeded(1, Policy::Full).await;
     shrink(&scene.first, 8 << 20).await;
     let (mut dens, mut link) = (Vec::new(), scene.link.clone());
     for raider in join_all((0..100).map(|_| scene.member())).await {

@@ -52,16 +52,6 @@ impl Scene {
         Self::configured(seed, config("first", 3), history).await
     }
 
-    /// On a server with the default quotas, which others have none of.
-    pub async fn with_quotas(seed: u64) -> Self {
-        Self::configured(
-            seed,
-            Config { quotas: <_>::default(), ..config("first", 3) },
-            Policy::Full,
-        )
-        .await
-    }
-
     pub async fn configured(seed: u64, config: Config, history: Policy) -> Self {
         let world = World::new(seed);
         world.set_delay(ms(1), ms(2));

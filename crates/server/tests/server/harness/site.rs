@@ -17,6 +17,14 @@ pub fn key_of(name: &str) -> SecretKey {
     SecretKey::from_seed(hash(Tag::Salt, name).0)
 }
 
+thread_local!(static QUOTAS: std::cell::Cell<guildhall_server::MemberQuotas> = <_>::default());
+
+/// Leaves the members' quotas out of this test's servers. One key then stands for a crowd, and reaches
+/// the limits that lie behind them.
+pub fn lift_quotas() {
+    QUOTAS.set(guildhall_server::MemberQuotas::NONE);
+}
+
 /// A server that is open to anyone, with one log.
 pub fn config(name: &str, replicas: usize) -> Config {
     let addresses: Vec<_> = (0..replicas).map(|replica| format!("{name}:{replica}")).collect();
@@ -33,8 +41,7 @@ pub fn config(name: &str, replicas: usize) -> Config {
         registrations: Allow::Anyone,
         groups: Allow::Anyone,
         handoffs: Allow::Anyone,
-        // One key then stands for a crowd, in the tests of the limits that lie behind these.
-        quotas: guildhall_server::MemberQuotas::NONE,
+        quotas: QUOTAS.get(),
     }
 }
 

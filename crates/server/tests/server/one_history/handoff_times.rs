@@ -200,6 +200,15 @@ fn a_target_that_is_far_ahead_or_behind_is_not_given_the_group() {
 
 #[test]
 fn a_source_whose_time_passes_the_targets_limit_during_the_freeze_does_not_release() {
+    leap_during_the_freeze(5 * 3600, HandoffOutcome::Clocks(ClockFault::SourceUnconfirmed));
+}
+
+#[test]
+fn a_source_whose_time_passes_the_wait_for_a_release_during_the_freeze_does_not_release() {
+    leap_during_the_freeze(540, HandoffOutcome::Stalled);
+}
+
+fn leap_during_the_freeze(leap_s: i64, outcome: HandoffOutcome) {
     run(async {
         let scene = Scene::new(Policy::Full).await;
         let second = scene.site("second").await;
@@ -216,8 +225,7 @@ fn a_source_whose_time_passes_the_targets_limit_during_the_freeze_does_not_relea
                 sleep(ms(1)).await;
             }
             scene.first.crash_all();
-            // A longer leap would not be followed at once, and the doubt would end the attempt.
-            scene.first.each(|node| node.set_clock_offset(540));
+            scene.first.each(|node| node.set_clock_offset(leap_s));
             scene.first.start_all().await;
         };
         // The promise does not cover so many seals, so the release waits for the far target.
@@ -230,7 +238,7 @@ fn a_source_whose_time_passes_the_targets_limit_during_the_freeze_does_not_relea
         let order = scene.owner.hand_off(&hint);
         let (ended, ()) =
             timeout(seconds(60), async { tokio::join!(order, strike) }).await.unwrap();
-        assert_eq!(ended, Err(Error::HandoffFailed(HandoffOutcome::Stalled)));
+        assert_eq!(ended, Err(Error::HandoffFailed(outcome)));
         scene.say("served").await;
     });
 }

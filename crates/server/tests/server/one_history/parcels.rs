@@ -118,6 +118,7 @@ fn a_waiting_owner_still_carries_after_a_restart_of_the_source() {
 
 #[test]
 fn a_waiting_owner_outlasts_seals_that_take_longer_than_the_time_limit() {
+    lift_quotas();
     run(async {
         let scene = Scene::new(Policy::Full).await;
         for _ in 0..4 {

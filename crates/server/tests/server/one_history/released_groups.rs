@@ -58,6 +58,7 @@ fn a_released_group_is_served_although_the_one_replica_that_the_order_names_is_g
 
 #[test]
 fn the_seals_of_many_circles_cross_a_slow_link_that_has_carried_the_copy() {
+    lift_quotas();
     run(async {
         let scene = Scene::new(Policy::Full).await;
         for _ in 0..4 {

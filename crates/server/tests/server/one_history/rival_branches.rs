@@ -279,8 +279,15 @@ fn one_users_link_to_a_rival_moves_no_other_user_of_their_home() {
         scene.join(&resident).await;
         scene.join(&absent).await;
         let (_second, rival) = serve_a_rival(&scene, async |_| {}).await;
-        deafen(&home, |it| {
-            matches!(it, Request::Compare { .. } | Request::Tell { .. } | Request::Chain { .. })
+        // The home takes every call. Only the rival, which would stop, hears no answer about the chain.
+        let first = scene.first.key();
+        home.alter(move |called, response| match called.request() {
+            Some(Request::Compare { .. } | Request::Tell { .. } | Request::Chain { .. })
+                if called.caller == Some(first) =>
+            {
+                response.filter(|_| std::future::ready(false)).boxed()
+            }
+            _ => response,
         });
         let mut session = resident.group.resume(&View::default()).await.unwrap();
         catch_up(&mut session).await;

@@ -84,6 +84,7 @@ fn a_circle_that_a_member_emptied_counts_against_them_while_it_is_kept() {
 
 #[test]
 fn a_snapshot_lists_a_whole_allowance_with_the_largest_settings_and_pages_follow_it() {
+    lift_quotas();
     run(async {
         let scene = Scene::new(Policy::Full).await;
         let home = scene.home("home").await;

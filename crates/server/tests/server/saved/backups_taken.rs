@@ -295,17 +295,16 @@ fn a_damaged_partial_or_foreign_backup_is_refused_and_changes_nothing() {
         assert!(matches!(stranger.back_up().await, Err(BackupError::Foreign { .. })));
         assert!(disk.image().files == whole.files);
         for (path, bytes) in &whole.files {
-            let mut less = whole.clone();
-            less.files.remove(path);
-            disk.restore(&less);
-            let name = path.to_str().unwrap();
-            assert!(keeper.check().await.unwrap_err().to_string().contains(name), "{name}");
-            less.files.insert(path.clone(), bytes[..bytes.len() - 1].to_vec());
-            disk.restore(&less);
-            assert!(keeper.check().await.unwrap_err().to_string().contains(name), "{name}");
-            // Of every other file there is a copy.
-            if name.ends_with("sealed.pack") {
-                assert!(refusal(&site).await.contains("damaged"), "{name}");
+            for rest in [None, Some(&bytes[..bytes.len() - 1])] {
+                let (mut less, name) = (whole.clone(), path.to_str().unwrap());
+                less.files.remove(path);
+                less.files.extend(rest.map(|rest| (path.clone(), rest.to_vec())));
+                disk.restore(&less);
+                assert!(keeper.check().await.unwrap_err().to_string().contains(name), "{name}");
+                // Of every other file there is a copy.
+                if name.ends_with("sealed.pack") {
+                    assert!(refusal(&site).await.contains("damaged"), "{name}");
+                }
             }
         }
         let mut half = whole.clone();

@@ -165,6 +165,7 @@ fn a_purge_that_touches_many_blocks_needs_room_for_only_a_few() {
 
 #[test]
 fn writes_stop_instead_of_piling_up_in_memory_while_checkpoints_fail() {
+    lift_quotas();
     run(async {
         let scene = scene("/elsewhere", [1; 3]).await;
         let site = &scene.first;
@@ -198,6 +199,7 @@ fn new_keys_stop_instead_of_piling_up_in_memory_while_checkpoints_fail() {
 
 #[test]
 fn one_small_disk_stops_nobody_and_its_replica_comes_back_after_a_purge() {
+    lift_quotas();
     run(async {
         for small in [0, 1] {
             let mut sizes = [4096; 3];
@@ -272,6 +274,7 @@ async fn site_with_history_apart(world: &World, name: &str) -> Site {
 
 #[test]
 fn history_is_measured_against_the_sealed_volume_in_a_refill_and_a_handoff() {
+    lift_quotas();
     run(async {
         let world = World::new(1);
         let first = site_with_history_apart(&world, "first").await;

@@ -7,6 +7,7 @@ use crate::stage::*;
 
 #[test]
 fn a_standby_with_no_room_for_a_second_copy_takes_purges_after_a_burst() {
+    lift_quotas();
     run(async {
         let (scene, standby) = scene_with_standby_of(64).await;
         let secret = scene.say("SECRET").await;
@@ -23,6 +24,7 @@ fn a_standby_with_no_room_for_a_second_copy_takes_purges_after_a_burst() {
 
 #[test]
 fn a_full_standby_follows_a_retention_that_is_set_afterwards() {
+    lift_quotas();
     run(async {
         let (scene, standby) = scene_with_standby_of(40).await;
         scene.say("SECRET").await;
@@ -58,6 +60,7 @@ fn the_wait_after_a_message_that_the_standby_never_had_outlasts_a_rescue() {
 
 #[test]
 fn a_full_standby_takes_the_purge_of_a_moderator_who_has_joined_since() {
+    lift_quotas();
     run(async {
         let (scene, standby) = scene_with_standby_of(40).await;
         let secret = scene.say("SECRET").await;

@@ -89,6 +89,7 @@ fn a_handoff_to_it_succeeds_at_once_also_after_a_burst_that_no_cut_divides() {
 
 #[test]
 fn one_that_has_no_room_takes_purges_and_then_catches_up_as_far_as_it_fits() {
+    lift_quotas();
     for (kept_mb, has_all) in [(1, true), (30, false)] {
         run(async {
             let it = Guarded::new().await;

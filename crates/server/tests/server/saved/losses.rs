@@ -34,7 +34,7 @@ async fn reopen(site: &Site, anyway: bool) -> Reopening {
 }
 
 /// Returns the position of index 0 after the loss.
-async fn reopened(site: &Site) -> u64 {
+pub async fn reopened(site: &Site) -> u64 {
     let outcome = reopen(site, false).await;
     let Reopening::Reopened { loss, .. } = outcome else { panic!("{outcome:?}") };
     u64::from(loss) * ONE
@@ -50,6 +50,8 @@ async fn read_to(session: &mut Session, stream: StreamId, last: u64) -> (Vec<u64
                     if of == stream =>
                 {
                     assert!(texts(&notices).is_empty(), "a message is no notice");
+                    let mut entries = notices.iter().filter_map(|notice| notice.entry());
+                    assert!(entries.all(|it| it.content.purged().is_empty()), "nor is a purge");
                     for notice in notices {
                         commits.insert(
                             commits.partition_point(|it| it.position() < notice.position()),

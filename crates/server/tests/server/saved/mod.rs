@@ -17,6 +17,7 @@ mod lagging_standbys;
 pub mod last_copies;
 pub mod last_disks;
 pub mod losses;
+mod losses_in_calls;
 pub mod lost_foundings;
 pub mod lost_sources;
 mod orders;

@@ -134,6 +134,7 @@ fn a_replica_catches_up_if_what_the_others_hold_fits_its_disk() {
 
 #[test]
 fn a_refill_of_many_streams_on_a_slow_link_ends_although_purges_never_pause() {
+    lift_quotas();
     run(async {
         let scene = Scene::new(Policy::Full).await;
         let (site, behind) = (&scene.first, (scene.first.leader() + 1) % 3);

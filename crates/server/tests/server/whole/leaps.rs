@@ -131,7 +131,11 @@ fn after_an_outage_one_slow_clock_expires_no_invite() {
         // Two days pass, and the third clock resumes where it stopped.
         (0..2).for_each(|replica| site.node(replica).set_clock_offset(2 * DAY_S));
         site.start_all().await;
-        sleep(LEAP_WAIT).await;
+        // One that was dated by the slow clock would be dead as soon as the leap is followed.
+        let began = Instant::now();
+        scene.owner.invite(&[scene.stream], seconds(DAY_S as u64), None).await.unwrap_err();
+        scene.say("meanwhile").await;
+        sleep(LEAP_WAIT.saturating_sub(began.elapsed())).await;
         let link = invite(&scene, seconds(DAY_S as u64)).await;
         join(&scene, &link).await.unwrap();
         site.node(2).set_clock_offset(2 * DAY_S);
