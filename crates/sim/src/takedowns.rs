@@ -100,7 +100,8 @@ async fn everywhere(cast: &Cast, order: impl AsyncFn(&Admin) -> Result<(), Admin
     for operator in &cast.operators {
         let attempt = async || {
             let server = operator.server(stage.dice.index(operator.replicas().len()))?;
-            order(&server.admin().await.ok()?).await.ok()
+            let given = async { order(&server.admin().await?).await };
+            given.await.inspect_err(|error| tracing::info!("{} says: {error}", operator.name)).ok()
         };
         while timeout(seconds(15), attempt()).await != Ok(Some(())) {
             stage.dice.pause(100..1000).await;

@@ -168,9 +168,12 @@ async fn continued(local: &LocalTenure, copy: &Arc<TenureState>, part: ChainPart
 }
 
 /// Whether `chain` goes on from the copy's with another record than its own, or past that by another
-/// server's loss. `None` if it does not go on from it: anyone can file a chain, and one that forks from
-/// the copy's says nothing of this attempt.
+/// server's loss, or has beaten its branch. `None` for any other: anyone can file a chain, and a mere
+/// rival of the copy's says nothing of this attempt.
 fn has_passed_by(chain: &Chain, copy: &TenureState) -> Option<bool> {
+    if copy.chain.contest(chain) == guildhall_protocol::Contest::Wins {
+        return Some(true);
+    }
     let next = chain.records().strip_prefix(copy.chain.records())?.first()?;
     // Its own server's loss was to go on from this very copy, and may yet.
     let own = copy.incoming().map(|it| it.succession.value.order.value.server);

@@ -355,3 +355,32 @@ fn a_member_who_alone_knows_a_record_of_the_lost_server_is_brought_over_by_a_set
         stray.group.send_text(scene.stream, "rescued").await.unwrap();
     });
 }
+
+#[test]
+fn a_promise_on_a_branch_that_was_settled_away_is_dropped_and_blocks_no_standby() {
+    run(async {
+        let it = Guarded::new().await;
+        let (scene, standby) = (&it.scene, it.standby.hint());
+        let far = scene.device(&key_of("owner"), Options::default()).group;
+        far.locate().await.unwrap();
+        for other in [&it.standby, &it.home] {
+            part(scene, &scene.first, other);
+            other.each(|node| scene.world.cut("owner:0", node.address()));
+        }
+        scene.owner.set_standing_order(false).await.unwrap();
+        let (third, wait, _) = promise_and_part(scene).await;
+        wait.abort();
+        scene.first.crash_all();
+        far.rescue(Some(&standby)).await.unwrap();
+        scene.world.heal();
+        part(scene, &scene.first, &third);
+        scene.first.start_all().await;
+        within(MINUTE, "a dispute", || is_disputed(&it.standby)).await;
+        far.settle(&standby).await.unwrap();
+
+        far.set_standby(Some(&third.hint())).await.unwrap();
+        sleep(MINUTE).await;
+        assert!(!third.is_in_phase("promised"));
+        assert!(far.standby().await.unwrap().unwrap().lag.is_some());
+    });
+}
