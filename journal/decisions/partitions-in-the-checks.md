@@ -28,4 +28,4 @@ A wrong lead: the hook that hears of every failed check heard `Chain.Link`. The 
 | A rescue | 67, and 32 links that came back | 45 |
 | A settlement | 59 | |
 
-None failed. A settlement that fails is now repeated once, when all is well again. The planted fault `NobodyYields` breaks `OneHistory`.
+None failed. Later draws found [K1081](../bugs/K1081-a-promise-on-a-beaten-branch.md). A settlement that fails is now repeated once, when all is well again. The planted fault `NobodyYields` breaks `OneHistory`.

@@ -14,10 +14,10 @@ The developer of the checks, a model, went through what [the journal](changed-te
 | 8 | `hiddenLooksAbsent`, `circlesLeaveNoTrace` | **Restored,** with three planted faults. `WrongTurn` needs a live offer. A `Home` must be news, and must come when it is due. When a card replaces a hint is still not asked. |
 | 9 | The judge's four excuses (K442, K470) | **Narrowed,** each with planted faults in the lab's `excuses.rs`. An empty circle's expiry must wait 300 s, but the judge does not ask for a standby. |
 | 10 | A run that lacked sockets is void; waits in an outage | **A gap now fails it.** The waits are still left out of the figures. |
-| 11 | Mends with no test (K634, K400, K324) | **Added:** `losses_in_calls.rs`, `unseenSurvivorsLandOnce`, and the page's "may have". |
+| 11 | Mends with no test (K634, K400, K324) | **Added:** `losses_in_calls.rs`, `unseenSurvivorsLandOnce`, and the page's "may have". None was seen to fail on the product, and K634's passes without a part of its mend. |
 | 12 | Half as many false runs are judged (K525) | **Twice as many are tried.** Fuzzing and the relay's skip are as they were. |
-| 13 | Harnesses lack default quotas | **Restored.** The server's tests have them, but for those that call `lift_quotas`: 19 of about 970. So has `checks/`, except in `faults`, `copies`, `standbys` and `greed`. No bug showed. |
-| 14 | K119's test tries one quota | Left to K119's fix |
+| 13 | Harnesses lack default quotas | **Restored.** The server's tests have them, but for those that call `lift_quotas`: about 25 of 1,000. So has `checks/`, except in `faults`, `copies`, `standbys` and `greed`. No bug showed. |
+| 14 | K119's test tries one quota | Its owner has widened it to three. |
 | 15 | K55's kinder model | Not reached |
 | 16 | Two tests of `net` cover only HTTP/2 | **Both have a twin** for the thin framing. Unread short snapshots still have no bound. |
 | 17 | Dropped stories | Not reached. `keptOrder` and `twoReleases` had [broken](../bugs/K1080-three-stories-had-lost-their-plot.md), and are mended. |

@@ -71,7 +71,10 @@ pub async fn play(cast: &Arc<Cast>) -> Result<(), Error> {
         }
         // A handoff that was under way can take the group to a server that has had its turn.
         for _ in 0..2 {
-            everywhere(cast, async |it| it.delete_group(&id, false).await.map(drop)).await;
+            everywhere(cast, async |it| {
+                it.delete_group(&id, is_last_copy_kept(cast)).await.map(drop)
+            })
+            .await;
         }
     };
     futures::join!(take_down, calm);
@@ -91,6 +94,14 @@ pub async fn play(cast: &Arc<Cast>) -> Result<(), Error> {
         }
     }
     Ok(())
+}
+
+/// Whether the group was deleted as it arrived. Its source then keeps the last copy, which takes `--anyway`.
+fn is_last_copy_kept(cast: &Cast) -> bool {
+    let statuses = || cast.replicas().filter_map(|(operator, replica)| operator.status(replica));
+    !cast.stage.is_stormy()
+        && statuses().all(|status| status.groups == 0)
+        && statuses().flat_map(|it| it.unsettled).all(|it| it.phase.starts_with("released"))
 }
 
 /// After a pause, has each operator give an order, at any replica and until one has carried it out.
