@@ -157,10 +157,14 @@ impl Group {
         let signs = source.signs();
         let part = timeout_at(deadline, self.ask_chain(source, hedge)).await;
         let part = part.unwrap_or(Err(Fault::Silent));
-        // It may never have heard of this client's branch, which its owner could then not settle.
+        // A loss may have been declared with no word of this client's branch, which its owner could
+        // then not settle. Any other rival is a liar's, and showing it would stop an honest server.
         let is_rival = |part| {
             let ours = self.chain()?;
-            Some(ours.contest(&ours.rival(part)?) == Contest::Undecided)
+            let theirs = ours.rival(part)?;
+            let mut tenures = theirs.tenures().iter();
+            let has_own_loss = tenures.any(|it| it.copied.is_some() && !ours.has(it.record));
+            Some(has_own_loss && ours.contest(&theirs) == Contest::Undecided)
         };
         if part.as_ref().ok().and_then(is_rival) == Some(true) {
             self.clone().witness(source.clone(), None).await;

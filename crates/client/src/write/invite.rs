@@ -77,6 +77,11 @@ impl Group {
         self.link_with(invites, &[])
     }
 
+    /// Fetches the chain's latest records. A home may answer before it has those that begin no tenure.
+    pub async fn update_chain(&self) -> Result<(), Error> {
+        self.prepare_link().await.map(drop)
+    }
+
     /// Brings the chain up to date, and returns the homes to name.
     async fn prepare_link(&self) -> Result<Vec<Hint>, Error> {
         let (homes, last) = self.homes().await?;

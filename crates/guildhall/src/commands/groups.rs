@@ -202,6 +202,7 @@ fn standing_order(is_given: bool) -> &'static str {
 }
 
 async fn show(output: Output, Visit { group, snapshot, .. }: &Visit) -> Outcome {
+    group.update_chain().await?;
     let chain = group.chain().expect("a snapshot is verified by a chain");
     let mut card = group.card();
     card.iter_mut().for_each(|card| card.hint.addresses.dedup());

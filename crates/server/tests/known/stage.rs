@@ -137,6 +137,7 @@ pub async fn is_taken_late(scene: &Scene, target: &Site, disks: &[Image]) -> boo
     scene.first.each(|node| scene.world.cut("owner:0", node.address()));
     scene.first.each(|node| scene.world.cut("home:0", node.address()));
     part(scene, &scene.first, &second);
+    part(scene, target, &second);
     let go_on = async |replica| {
         scene.first.node(replica).disk().restore(&disks[replica]);
         scene.first.start(replica).await;
