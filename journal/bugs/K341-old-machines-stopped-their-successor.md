@@ -21,7 +21,11 @@ The test is `old_machines_that_come_back_from_a_cut_do_not_stop_the_copy_that_ha
 **A second reading**, by a model, found a corner that this gives up. Disks go back to before their line's first tick, and the clocks go back to between the lost line's first and last ticks.
 Those ticks then pass for a replaced server's, where they held this one before. With true clocks that rollback was missed already. No test shows it.
 
-## Open: a rollback to before the first tick
+## A rollback to before the first tick
 
 The tester of limits, a model, showed that a witness which answers misses such a rollback (the case `limits/04`). A log with no runs ignores every tick, and its first new one settles all earlier ones (`machine/src/ticks.rs`).
-Only a hold or a restore should do that. No fix has been tried yet. The expected failure is in `crates/server/tests/known/two_histories.rs`.
+Only a hold or a restore should do that. Now a hold leaves a mark, and only a first tick after such a mark settles earlier ones. Until then `began` is 0.
+That also ends the corner of the second reading, for a server that was never held. A source whose only witness is its standby now ticks too.
+
+The test is `a_witness_shows_a_rollback_to_before_the_first_tick` in `one_history/starts.rs`, which was the expected failure. The case passes. The [start rule](../decisions/the-start-rule-and-the-lease.md) covers a witness that is late, and has the costs.
+The case of old machines that served for under 10 s is unchanged, and has no test.

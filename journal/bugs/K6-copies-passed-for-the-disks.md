@@ -90,3 +90,8 @@ would only shrink it. It had no test, and now has `disks_that_go_back_by_less_th
 
 The manual called this a limit. The tester of limits, a model, showed it on real processes (the case `limits/03`). No design can detect the rollback from the disks, but the fork can be prevented:
 after a stop of all three replicas, wait for a witness, or begin new positions. Neither has been tried yet. The expected failure is in `crates/server/tests/known/two_histories.rs`.
+
+## Open: no witness
+
+A server now [waits for a witness](../decisions/the-start-rule-and-the-lease.md) if it has one. With none it still forks, and the case `limits/03` fails on both counts: the position, and the owner who stays locked out.
+New positions after an unclean stop would close that case. They were not attempted, for lack of time. Claims A to C of the decision say what would remain. The expected failure is in `crates/server/tests/known/two_histories.rs`.

@@ -46,7 +46,10 @@ By a model that did not write the argument.
 **It stands, and its test is kept.** By reading, a vouch counts from its own time, so its 10 s and a question's do not add up, and a witness signs only its last record, whichever servers are named.
 A fast witness's clock widens the window, as the manual says. The stories `formerAuthority`, `staleHome`, `keptOrder`, `twoReleases` and `sulking` of `checks/` hold on real processes.
 
-## Open again: a reverted source serves beside its successor
+## A reverted source serves beside its successor
 
 The tester of limits, a model, showed it on real processes (the case `limits/06`), and it still fails now that servers compare branches. A start waits for nobody, and the successor keeps the
-addresses of a former server that has erased its copy only in memory. No fix has been tried yet. The expected failure is in `crates/server/tests/known/two_histories.rs`.
+addresses of a former server that has erased its copy only in memory. The successor now polls the former servers that its log has stored, and [a start listens](../decisions/the-start-rule-and-the-lease.md) for it.
+The test is `a_source_that_goes_back_to_before_its_handoff_confirms_nothing` in `one_history/starts.rs`, which was the expected failure. The case passes.
+
+**Open:** a source with no witness that its successor cannot reach still serves. That is claim A of the decision. The expected failure is in `crates/server/tests/known/two_histories.rs`.

@@ -1,27 +1,35 @@
 //! What an authority keeps in memory, beside its replica's logs.
 
 use std::collections::{BTreeMap, HashMap};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use guildhall_flow::{Quotas, Turns};
 use guildhall_machine::TenureId;
 use guildhall_protocol::{GroupId, Hint, PublicKey, VouchTree};
 use guildhall_replica::{Load, Replica};
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, watch};
+use tokio::time::Instant;
 
 use crate::assemblies::Assemblies;
 use crate::openings::Openings;
 use crate::promises::Promises;
 use crate::proposed::Proposed;
+use crate::recent::Recent;
 use crate::under_way::UnderWay;
 use crate::vouches::Vouches;
 
 /// Bytes of the writes that one replica has in one log at once. A group may have half.
 const LOG_PLACES: usize = 4 << 20;
 
-type FirstVouch = OnceCell<Option<Arc<VouchTree>>>;
+/// How long a witness's answer lets a group with a standby be served: six polls.
+const LEASE: Duration = Duration::from_secs(20);
+/// Longer than from one failed poll to the next.
+const SILENCE_KEPT: Duration = Duration::from_secs(60);
+
+/// When it was asked for, and the answer.
+type OwnVouch = (Instant, Arc<OnceCell<Option<Arc<VouchTree>>>>);
 type Windows = HashMap<(GroupId, Load), Turns<Source>>;
 
 /// One replica, as the authority of the groups that its server governs.
@@ -33,8 +41,14 @@ pub struct Authority {
     pub(crate) proposed: Proposed,
     pub(crate) under_way: UnderWay,
     pub(crate) vouches: Vouches,
-    /// Each witness's first answer since the start, until every inquiry has ended.
-    pub(crate) first_vouches: Mutex<BTreeMap<Hint, Arc<FirstVouch>>>,
+    /// What this replica has lately asked for by itself.
+    pub(crate) own_vouches: Mutex<BTreeMap<Hint, OwnVouch>>,
+    /// The witnesses that have given any replica a vouch.
+    pub(crate) answers: Recent,
+    /// Those that this replica has asked for one in vain.
+    pub(crate) silences: Recent,
+    /// Since when other servers' polls can be answered.
+    pub(crate) listens_since: OnceLock<Instant>,
     pub(crate) promises: Promises,
     /// Released tenures. See [`Self::is_target_silent`].
     pub(crate) silent_targets: Mutex<std::collections::BTreeSet<TenureId>>,
@@ -62,7 +76,10 @@ impl Authority {
             proposed,
             under_way: UnderWay::default(),
             vouches: Vouches::default(),
-            first_vouches: Mutex::default(),
+            own_vouches: Mutex::default(),
+            answers: Recent::new(LEASE),
+            silences: Recent::new(SILENCE_KEPT),
+            listens_since: OnceLock::new(),
             promises: Promises::default(),
             silent_targets: Mutex::default(),
         })
@@ -86,13 +103,13 @@ pub struct Queues {
 /// How far this replica has got with asking whether one log's groups have gone on elsewhere.
 #[derive(Default)]
 pub struct Inquiry {
-    pub has_ended: AtomicBool,
+    pub has_ended: watch::Sender<bool>,
     /// Each tenure's one round of questions.
     pub asked: Mutex<BTreeMap<TenureId, Arc<OnceCell<()>>>>,
 }
 
 impl Inquiry {
     pub fn has_ended(&self) -> bool {
-        self.has_ended.load(Ordering::Acquire)
+        *self.has_ended.borrow()
     }
 }

@@ -56,7 +56,7 @@ impl LocalTenure {
         if card.value.hint.server != caller {
             return Err(bad_request("the card is not the caller's own"));
         }
-        let (cut, contact) = (self.current().await?, Contact::Card(card.clone()));
+        let (cut, contact) = (self.current_without_lease().await?, Contact::Card(card.clone()));
         if !cut.group.homes.wants(&contact) {
             return Ok(PeerFrame::Yes);
         }

@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use crate::Authority;
 use crate::peers::Peer;
 use crate::showing::Shown;
+use crate::witnesses::has_governed;
 
 /// Between two comparisons of a chain on which two servers differ.
 pub const COMPARE_PERIOD: Duration = Duration::from_secs(20);
@@ -148,7 +149,8 @@ impl Authority {
                 );
             };
             // A home that only lacks a new record is about to be told, on a lane that gives way to joins.
-            if ours.chain.has(theirs.last) {
+            // A former server may have gone back to when it governed, and listens only briefly.
+            if ours.chain.has(theirs.last) && !has_governed(&ours.chain, link.server()) {
                 return Some(true);
             }
         }

@@ -167,7 +167,7 @@ impl LocalTenure {
 
     /// As [`Self::current`], for a caller who has just heard from a quorum.
     async fn cut(&self) -> Answer<ConfirmedCut> {
-        self.hear_witnesses().await;
+        self.check_lease().await?;
         let cut = self.glance_when(TenureState::governs).await?;
         Ok(ConfirmedCut(cut.ok_or_else(|| self.unheld())?))
     }
@@ -214,6 +214,7 @@ impl LocalTenure {
 
     /// The local view, once the tenure takes writes.
     pub(crate) async fn writable(&self) -> Answer<Cut> {
+        self.check_lease().await?;
         loop {
             match self.glance_when(TenureState::takes_writes).await? {
                 Some(cut) => return Ok(cut),

@@ -22,7 +22,7 @@ use crate::Authority;
 use crate::comparing::Comparisons;
 use crate::peers::Peer;
 use crate::rollback::{hold_if_lost, keep_ticking, signed_tick};
-use crate::witnesses::{possible_rivals, predecessor_of, witnesses_of};
+use crate::witnesses::{has_governed, possible_rivals, predecessor_of, witnesses_of};
 
 /// A reader takes a vouch for 10 s, so two in a row can be lost.
 const PERIOD: Duration = Duration::from_secs(3);
@@ -42,6 +42,7 @@ pub async fn poll_witnesses(authority: Arc<Authority>) {
             loop {
                 sleep(CALL_LIMIT).await;
                 authority.vouches.forget_old(log.now());
+                authority.forget_old_answers();
             }
         };
         let _task = is_leading.then(|| Task::spawn(lead(authority.clone())));
@@ -137,7 +138,8 @@ async fn poll(
         else {
             // While a real witness has no vouch here, every joiner calls it instead. Any member
             // can name one that never answers.
-            pause = if has_answered { PERIOD } else { PAUSE_MAX.min(2 * pause) };
+            let is_former = chains.iter().any(|chain| has_governed(chain, hint.server));
+            pause = if has_answered || is_former { PERIOD } else { PAUSE_MAX.min(2 * pause) };
             sleep(pause).await;
             continue;
         };
@@ -174,8 +176,11 @@ impl Authority {
         let others = BTreeSet::from_iter(servers.filter(|server| *server != own));
         let servers = [own].into_iter().chain(others).take(VOUCHED_SERVERS_MAX).collect();
         let request = Request::Vouch { servers, root: held.root(), tick };
-        let answer = timeout(limit, self.call_home(link, Lane::Live, &request)).await.ok()??;
-        let Frame::Vouch { vouch, leaves, ticks, is_time_in_doubt } = answer else { return None };
+        let answer = timeout(limit, self.call_home(link, Lane::Live, &request)).await;
+        let Ok(Some(Frame::Vouch { vouch, leaves, ticks, is_time_in_doubt })) = answer else {
+            self.silences.note(hint.server);
+            return None;
+        };
         hold_if_lost(&self.replica, ticks).await?;
         // Readers check theirs in one batch, which one witness's false signature would spoil.
         if vouch.value.witness != link.server() || !vouch.claim(link.server()).holds() {
@@ -184,6 +189,7 @@ impl Authority {
         if !is_time_in_doubt {
             self.replica.shards.iter().for_each(|shard| shard.log.hear_witness(vouch.value.time));
         }
+        self.answers.note(hint.server);
         let vouch = (hint.clone(), vouch);
         let tree = self.vouches.keep(vouch.clone(), leaves.clone())?;
         let (replica, shared) = (self.replica.clone(), tree.clone());
@@ -208,6 +214,7 @@ impl Authority {
         vouch: (Hint, Signed<Vouch>),
         leaves: Option<Vec<Hash>>,
     ) -> PeerFrame {
+        self.answers.note(vouch.0.server);
         self.vouches.keep(vouch, leaves).map_or(PeerFrame::No, |_| PeerFrame::Yes)
     }
 }

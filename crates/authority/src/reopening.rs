@@ -261,7 +261,7 @@ impl Authority {
     ) -> Answer<Option<Arc<Chain>>> {
         let Amendment { group, previous, .. } = amendment.value;
         let tenure = self.replica.known(group).ok_or(Problem::UnknownGroup)?.tenure();
-        let chain = self.tenure(tenure).current().await?.group.tenure.chain.clone();
+        let chain = self.tenure(tenure).current_without_lease().await?.group.tenure.chain.clone();
         if chain.last() != previous {
             return Ok(None);
         }
@@ -331,6 +331,7 @@ impl Run<'_> {
         let (own, anyway) =
             (replica.config.key.public(), matches!(caller, Caller::OperatorAnyway { .. }));
         let stopped = || replica.shard(group).view().stopped(group).cloned();
+        self.authority.tenure(stopped()?.id()).hear_witnesses().await;
         let is_answered = self.ask(&*stopped()?, &*replica.known(group)?).await;
         if let Some(chain) = self.filed_loss(group) {
             return Some(Ok(chain));

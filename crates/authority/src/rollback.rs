@@ -19,7 +19,8 @@ pub const WITNESS_WAIT: Duration = Duration::from_secs(2);
 pub async fn keep_ticking(replica: &Replica, run: &OnceLock<u64>) {
     let own = replica.config.key.public();
     let is_witnessed = |group: &Group| {
-        group.tenure.governs() && group.homes.largest().any(|home| home != own)
+        let has_standby = group.tenure.standby().is_some();
+        group.tenure.governs() && (has_standby || group.homes.largest().any(|home| home != own))
             || group.tenure.following.as_ref().is_some_and(|it| !it.went_back)
     };
     loop {
@@ -31,7 +32,7 @@ pub async fn keep_ticking(replica: &Replica, run: &OnceLock<u64>) {
     }
 }
 
-/// Commits a first tick, if the log has none. Disks that go back to before that show no loss.
+/// Commits a first tick, if the log has none. Disks that go back to before that cannot tell to when.
 pub async fn begin_ticks(replica: &Replica) -> Result<(), Unavailable> {
     let first = &replica.shards[0];
     if !first.view().ticks.has_begun() {

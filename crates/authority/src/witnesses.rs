@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use guildhall_machine::{Group, Known};
 use guildhall_protocol::limits::LINK_HOMES_MAX;
-use guildhall_protocol::{Hint, PublicKey, Time};
+use guildhall_protocol::{Chain, Hint, PublicKey, Time};
 
 /// The homes with the most members that are a group's witnesses: those in a link, and the next.
 const HOMES_ASKED: usize = LINK_HOMES_MAX + 1;
@@ -56,7 +56,7 @@ pub fn predecessor_of(group: &Group, answers: impl Fn(&PublicKey) -> Option<Hint
 }
 
 /// The servers that may govern another branch, or know who does: those of the `known` rivals, and the
-/// latest former ones. A former server is forgotten only once it has filed this branch.
+/// latest former ones. Even one that has erased its copy may come back on old disks.
 pub fn possible_rivals<'a>(
     group: &'a Group,
     known: Option<&'a Known>,
@@ -70,5 +70,9 @@ pub fn possible_rivals<'a>(
         .filter(|it| !it.is_abandoned())
         .take(TENURES_ASKED);
     let rivals = known.into_iter().flat_map(|it| &it.rivals).filter_map(Known::hint);
-    formers.map(|it| &it.hint).chain(rivals)
+    formers.map(|it| &it.hint).chain(&group.tenure.ancestry.formers).chain(rivals)
+}
+
+pub fn has_governed(chain: &Chain, server: PublicKey) -> bool {
+    chain.tenures().iter().any(|tenure| tenure.server == server)
 }

@@ -37,7 +37,8 @@ impl View {
             Command::Found { known, key } => self.found(known, key),
             Command::Tick => Some(Outcome::Done),
             Command::Ticked { run } => {
-                Arc::make_mut(&mut self.ticks).tick(run, time);
+                let needs_hold = self.rules().has(Rule::OnlyHoldsSettleTicks);
+                Arc::make_mut(&mut self.ticks).tick(run, time, needs_hold);
                 Some(Outcome::Done)
             }
             Command::Witnessed(ticks) => {

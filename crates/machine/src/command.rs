@@ -212,6 +212,8 @@ pub enum HomeStep {
         home: Option<PublicKey>,
         salt: Salt,
     },
+    /// The operator has given up the homes that were told, until each is told again.
+    Silent,
 }
 
 /// The outgoing server's steps. `tenure` is the one that ends.

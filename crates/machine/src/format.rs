@@ -77,6 +77,8 @@ pub(crate) enum Rule {
     ContactsWithCommits,
     /// A tenure keeps the addresses of a former server that has erased its copy.
     FormersAreKept,
+    /// A log's first tick passes over earlier ones only if its groups have been held.
+    OnlyHoldsSettleTicks,
     /// Rival branches are filed, and stop a tenure that yields to them. A released one may be left for
     /// another branch. A loss need not be numbered above all rivals.
     Disputes,
@@ -96,6 +98,7 @@ impl Rule {
             CopiesHaveNoRates | PurgesAreChecked | StandbysOwePurges => 5,
             TiedInvites | StrangersApart | SlowReturns => 5,
             AnyWholeCopy => 5,
+            OnlyHoldsSettleTicks => 5,
             ContactsWithCommits | FormersAreKept => 5,
             Disputes => 5,
         }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use guildhall_protocol::{GroupId, Hint, Time};
 
+use super::format::Rule;
 use super::{Changes, Halt, Outcome, Phase, TenureState, View};
 
 impl TenureState {
@@ -55,6 +56,8 @@ impl View {
     pub fn hold_backup(&mut self, changes: &mut Changes) {
         let copied = self.time;
         self.hold_as(|before| Halt::Restored { before, copied }, changes);
+        // No log replays this, so it holds for a backup of any format.
+        Arc::make_mut(&mut self.ticks).settle(1);
     }
 
     /// See [`crate::contain`].
@@ -78,7 +81,8 @@ impl View {
         for id in Vec::from_iter(self.groups.keys().copied()) {
             self.following_mut(id).into_iter().for_each(|following| following.went_back = true);
         }
-        Arc::make_mut(&mut self.ticks).settle(0);
+        let leaves_mark = self.rules().has(Rule::OnlyHoldsSettleTicks);
+        Arc::make_mut(&mut self.ticks).settle(leaves_mark.into());
     }
 
     /// See [`super::Command::WentBack`].

@@ -33,9 +33,9 @@ pub struct Ticks {
 }
 
 impl Ticks {
-    pub(super) fn tick(&mut self, id: u64, time: Time) {
-        // Whatever was signed before this log's first tick belongs to no group that it now serves.
-        if self.runs.is_empty() {
+    pub(super) fn tick(&mut self, id: u64, time: Time, needs_hold: bool) {
+        // Whatever was signed before the first tick after a hold belongs to no group that is now served.
+        if self.runs.is_empty() && (self.was_held() || !needs_hold) {
             self.settled = self.settled.max(time.saturating_sub(1));
             self.began = time;
         }
@@ -51,6 +51,11 @@ impl Ticks {
     pub(super) fn settle(&mut self, shown: Time) {
         self.settled = self.settled.max(shown);
         self.runs.clear();
+    }
+
+    /// Of a log with no runs. Otherwise it has never ticked, or has gone back to before it did.
+    fn was_held(&self) -> bool {
+        self.settled > 0
     }
 
     /// Whether there is any since the groups were last held.
@@ -78,7 +83,8 @@ impl Ticks {
     /// must be current.
     pub fn lost_since(&self, tick: &Tick) -> Option<Time> {
         let before = self.runs.iter().map(|run| run.time).filter(|time| *time <= tick.time).max();
-        (!self.runs.is_empty() && !self.has(tick)).then(|| before.unwrap_or(self.settled))
+        let is_known = self.runs.is_empty() && self.was_held();
+        (!is_known && !self.has(tick)).then(|| before.unwrap_or(self.settled))
     }
 }
 
@@ -128,7 +134,7 @@ mod tests {
 
     fn after(ticks: &[(u64, Time)]) -> Ticks {
         let mut all = Ticks::default();
-        ticks.iter().for_each(|&(run, time)| all.tick(run, time));
+        ticks.iter().for_each(|&(run, time)| all.tick(run, time, true));
         all
     }
 
@@ -154,10 +160,11 @@ mod tests {
         let mut held = after(&[(1, 100)]);
         held.settle(120);
         assert_eq!(held.lost_since(&last(&[(2, 150)])), None);
-        held.tick(3, 200);
+        held.tick(3, 200, true);
         assert_eq!(held.lost_since(&last(&[(2, 150)])), None);
-        assert_eq!(held.lost_since(&last(&[(3, 200), (4, 210)])), Some(200));
-        assert_eq!(held.lost_since(&last(&[(4, 210)])), Some(200));
+        for began in [200, 210] {
+            assert_eq!(held.lost_since(&Tick { began, ..last(&[(4, 210)]) }), Some(200));
+        }
         assert_eq!(held.lost_since(&last(&[(1, 100), (5, 210)])), None);
 
         let long = after(&Vec::from_iter((1..=RUNS_MAX as u32 + 1).map(|it| (it.into(), it))));

@@ -30,6 +30,11 @@ impl Server {
         futures::future::try_join_all(ticks).await.map(drop).or(Err(ConfirmTimeError::Unsaved))
     }
 
+    /// Takes the operator's word that the witnesses which groups wait for know nothing newer.
+    pub async fn confirm_silence(&self) -> Result<(), Problem> {
+        self.authority.confirm_silence().await
+    }
+
     /// Goes by the allow lists of `config` from now on. It has the same key and replicas as before.
     pub fn reload(&self, config: crate::Config) {
         self.replica.set_policy(config);

@@ -53,6 +53,9 @@ pub struct Status {
     /// Groups that it released over a minute ago, to a target that has not begun, or no longer answers.
     #[serde(default)]
     pub stranded_groups: Vec<GroupId>,
+    /// Groups that it does not serve until one of their witnesses answers.
+    #[serde(default)]
+    pub unwitnessed_groups: Vec<GroupId>,
     /// Groups whose owner has ordered a rescue or a reopening here that has not been carried out.
     #[serde(default)]
     pub kept_orders: Vec<GroupId>,
@@ -261,6 +264,7 @@ impl Server {
             superseded_groups: with(Stop::Superseded),
             disputed_groups: with(Stop::Disputed),
             stranded_groups: with(Stop::Stranded),
+            unwitnessed_groups: self.authority.unwitnessed_groups(),
             kept_orders: (groups().map(|group| group.id().group))
                 .filter(|group| self.replica.filed(*group).is_some_and(|it| it.order.is_some()))
                 .collect(),

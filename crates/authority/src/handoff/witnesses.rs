@@ -2,18 +2,21 @@
 //!
 //! Disks that were rolled back beneath the file system look like a power cut. Witnesses have a tick that
 //! was lost with them, and they or a handoff's target have any longer chain. Each is given a short time to
-//! show it, since a dead home must not stop a group. A silent one is heard when it next vouches.
+//! show it, since one dead home must not stop a group, but [one must answer](crate::lease). A group for
+//! which none vouches also listens for a successor, of which these disks may know nothing.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use futures::future::{join, join_all};
 use futures::{StreamExt, stream};
+use guildhall_flow::UPKEEP_PERIOD;
 use guildhall_host::Lane;
 use guildhall_machine::{Phase, TenureState};
-use guildhall_protocol::{ChainPart, Frame, Hint, Problem, Request, VouchTree};
+use guildhall_protocol::{ChainPart, Frame, Hash, Hint, Problem, Request, VouchTree};
 use guildhall_replica::Shard;
 use guildhall_replica::peer::{ReplicaRequest, all_replicas_say};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::peers::Peer;
 use crate::rollback::WITNESS_WAIT;
@@ -22,28 +25,31 @@ use crate::{Authority, LocalTenure};
 
 /// Groups of one log that are asked about at once, beside those that a request waits for.
 const GROUPS_AT_ONCE: usize = 32;
+/// A successor polls its former servers every 3 s, and then needs a few round trips to show its chain.
+const LISTENING: Duration = Duration::from_secs(5);
 
 /// Asks about each of the log's groups, unless both fellows have run since they did so.
 pub async fn inquire(authority: Arc<Authority>, shard: Shard) {
     let (replica, log) = (&authority.replica, shard.log.status().number);
     shard.until_confirmed().await;
+    authority.listens_since.get_or_init(Instant::now);
     let tenures = Vec::from_iter(shard.view().groups.keys().map(|id| authority.tenure(*id)));
     let request = ReplicaRequest::HasInquired { log };
     if !tenures.is_empty() && !all_replicas_say(&replica.host, &replica.config, &request).await {
         let ask = |local: LocalTenure| async move { local.hear_witnesses().await };
         stream::iter(tenures).for_each_concurrent(GROUPS_AT_ONCE, ask).await;
+        while authority.awaits_first_witness(&shard) {
+            sleep(UPKEEP_PERIOD).await;
+        }
     }
     let inquiry = &authority.inquiries[usize::from(log)];
-    inquiry.has_ended.store(true, Ordering::Release);
+    inquiry.has_ended.send_replace(true);
     inquiry.asked.lock().clear();
-    if authority.inquiries.iter().all(|inquiry| inquiry.has_ended()) {
-        authority.first_vouches.lock().clear();
-    }
 }
 
 impl Authority {
-    /// What `witness` has vouched for since this replica started. It is called once for all groups.
-    async fn first_vouch(&self, witness: &Hint) -> Option<Arc<VouchTree>> {
+    /// What `witness` vouches for. One call serves all groups, until [`Self::forget_old_answers`].
+    async fn own_vouch(&self, witness: &Hint) -> Option<Arc<VouchTree>> {
         let fetch = async || {
             let link = Peer::new(&self.replica, witness);
             let tree = self.fetch_vouch((witness, &link), &[], None, WITNESS_WAIT).await;
@@ -51,8 +57,16 @@ impl Authority {
             link.close();
             tree
         };
-        let first = self.first_vouches.lock().entry(witness.clone()).or_default().clone();
-        first.get_or_init(fetch).await.clone()
+        let new = || (Instant::now(), Arc::default());
+        let (_, answer) =
+            self.own_vouches.lock().entry(witness.clone()).or_insert_with(new).clone();
+        answer.get_or_init(fetch).await.clone()
+    }
+
+    pub(crate) fn forget_old_answers(&self) {
+        self.own_vouches.lock().retain(|_, (asked, _)| asked.elapsed() < LISTENING);
+        self.answers.forget_old();
+        self.silences.forget_old();
     }
 }
 
@@ -67,18 +81,28 @@ impl LocalTenure {
         let Some(cut) = self.glance().filter(|_| self.may_be_behind()) else { return };
         let ask = async || {
             let (own, last) = (self.replica().config.key.public(), cut.group.tenure.chain.last());
-            let hear = async |hint| {
-                if self.authority.first_vouch(hint).await.is_some_and(|tree| !tree.has(last)) {
-                    self.ask_for_chain(hint).await;
-                }
-            };
+            let hear = async |hint| self.hear(hint, last).await;
             let witnesses = witnesses_of(&cut.group, cut.time).filter(|hint| hint.server != own);
             let counterpart = cut.group.tenure.counterpart().map(|it| self.ask_for_chain(it));
-            join(join_all(witnesses.map(hear)), join_all(counterpart)).await;
+            let (vouched, _) = join(join_all(witnesses.map(hear)), join_all(counterpart)).await;
+            if !vouched.contains(&Some(true)) && !cut.group.tenure.is_copy() {
+                let until = *self.authority.listens_since.get_or_init(Instant::now) + LISTENING;
+                let _ = timeout_at(until, inquiry.has_ended.subscribe().wait_for(|it| *it)).await;
+            }
         };
         let asked = inquiry.asked.lock().entry(self.id).or_default().clone();
         // Every request passes here, and should not carry the room for what so few of them do.
         Box::pin(asked.get_or_init(ask)).await;
+    }
+
+    /// Whether the witness vouches for the chain that ends with `last`. If not, its own is learnt.
+    /// `None` if it does not answer.
+    pub(crate) async fn hear(&self, witness: &Hint, last: Hash) -> Option<bool> {
+        let is_vouched = self.authority.own_vouch(witness).await?.has(last);
+        if !is_vouched {
+            self.ask_for_chain(witness).await?;
+        }
+        Some(is_vouched)
     }
 
     /// Also of a stopped group, whose members can then be sent on to where it is served, and of a

@@ -30,6 +30,8 @@ pub enum ServerCommand {
     },
     /// Have a running server believe its clocks, after a leap or a long outage
     ConfirmTime(ConfirmTime),
+    /// Have groups go on without their silent witnesses. Only if no disk went back, and none was rescued
+    ConfirmSilence(Recipient),
     /// Have a server start on copied directories. Only if each has all that its replica last held
     ConfirmCopies(Recipient),
     /// Have empty disks begin a new server. Only if it has never run
@@ -118,6 +120,9 @@ impl ServerCommand {
             Self::ConfirmTime(ConfirmTime { time, recipient }) => {
                 recipient.tell(Matter::Time, time, output)
             }
+            Self::ConfirmSilence(recipient) => {
+                recipient.tell(Matter::Silence, SystemClock.wall().as_secs() as Time, output)
+            }
             Self::ConfirmCopies(recipient) => recipient.settle(Doubt::Copies, output),
             Self::Begin(recipient) => recipient.settle(Doubt::New, output),
             Self::ConfirmLoss(recipient) => recipient.settle(Doubt::Loss, output),
@@ -145,6 +150,11 @@ impl Recipient {
                 "believes the clocks",
                 "the time was not confirmed",
                 "compare the time with `guildhall status`, on a replica's host",
+            ),
+            Matter::Silence => (
+                "goes on without the silent witnesses",
+                "the silence was not confirmed",
+                "see `guildhall status`, on a replica's host",
             ),
             Matter::Disks(doubt) => {
                 let (done, refused) = match doubt {

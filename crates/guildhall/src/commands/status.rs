@@ -169,6 +169,12 @@ fn describe(status: &Status) -> Vec<String> {
             .iter()
             .map(|group| format!("  GROUP {group} IS DISPUTED: its chain has a rival branch")),
     );
+    lines.extend(
+        status
+            .unwitnessed_groups
+            .iter()
+            .map(|group| format!("  GROUP {group} WAITS: none of its witnesses answers")),
+    );
     lines.extend(status.stranded_groups.iter().map(|group| {
         format!("  GROUP {group} IS STRANDED: it was released to a server that has not begun, or no longer answers")
     }));

@@ -68,6 +68,11 @@ pub fn of_server<E>(answers: &[Result<Status, E>]) -> Outcome {
             "ask each owner to run `guildhall group settle GROUP`; see \"A disputed group\" in the manual",
         ),
         (
+            any(|it| !it.unwitnessed_groups.is_empty()),
+            "groups are not served until one of their witnesses answers",
+            "mend the link; if those servers are gone, no disk went back and no group was rescued: guildhall server confirm-silence",
+        ),
+        (
             any(|it| !it.stranded_groups.is_empty()),
             "groups were released over a minute ago to a server that has not begun, or no longer answers",
             "ask each owner to repeat the handoff; if that server is lost, see \"A handoff that lost a server\" in the manual",

@@ -45,6 +45,8 @@ type Opened = Arc<Opening>;
 pub enum Matter {
     /// That it is about the confirmation's time.
     Time,
+    /// That the witnesses which are silent at that time know nothing newer.
+    Silence,
     /// What the disks leave in doubt, on which the replicas are starting at that time.
     Disks(Doubt),
 }
@@ -53,6 +55,7 @@ impl Matter {
     fn path(self) -> &'static str {
         match self {
             Self::Time => "/confirm-time",
+            Self::Silence => "/confirm-silence",
             Self::Disks(Doubt::Copies) => "/confirm-copies",
             Self::Disks(Doubt::New) => "/begin",
             Self::Disks(Doubt::Loss) => "/confirm-loss",
@@ -62,6 +65,7 @@ impl Matter {
     fn digest(self, time: Time) -> Hash {
         let words = match self {
             Self::Time => "confirm time",
+            Self::Silence => "confirm silence",
             Self::Disks(Doubt::Copies) => "confirm copies",
             Self::Disks(Doubt::New) => "begin",
             Self::Disks(Doubt::Loss) => "confirm loss",
@@ -125,6 +129,7 @@ impl Port {
             .route("/health", get(health))
             .route("/status", get(status))
             .route(Matter::Time.path(), post(confirm_time))
+            .route(Matter::Silence.path(), post(confirm_silence))
             .merge(settling(Doubt::Copies))
             .merge(settling(Doubt::New))
             .merge(settling(Doubt::Loss))
@@ -189,6 +194,18 @@ async fn confirm_time(
     let time = confirmation.check(server, Matter::Time.digest(confirmation.time))?;
     server.confirm_time(time).await.map_err(|why| (StatusCode::CONFLICT, format!("{why}\n")))?;
     tracing::info!(time, "the operator has confirmed the time");
+    Ok(())
+}
+
+async fn confirm_silence(
+    State(opening): State<Opened>,
+    Json(confirmation): Json<Confirmation>,
+) -> Result<(), (StatusCode, String)> {
+    let server = opening.opened()?;
+    check_fresh(confirmation.check(server, Matter::Silence.digest(confirmation.time))?)?;
+    let why = "it may not have been saved; repeat it once the server serves\n";
+    server.confirm_silence().await.or(Err((StatusCode::CONFLICT, why.to_owned())))?;
+    tracing::warn!("the operator has had groups go on without their witnesses");
     Ok(())
 }
 

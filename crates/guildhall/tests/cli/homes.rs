@@ -267,6 +267,7 @@ fn a_change_of_home_takes_no_name_from_a_join_that_got_no_answer() {
     [&mut ember, &mut old].into_iter().for_each(|server| stop_all(server, Signal::TERM));
     twin.fails(&format!("--timeout 2s join {link}"), Kind::Unreachable, "");
     start(&mut ember);
+    crate::released::servers::confirm_silence(crate::fixture::PROGRAM.as_ref(), &ember);
     twin.ok(&format!("home change {}", new.hint));
     assert_eq!(home_of_bob(&ada), new.hint.server.to_string());
 }

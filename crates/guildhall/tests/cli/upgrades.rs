@@ -46,6 +46,7 @@ fn assert_refused(server: &LocalServer, words: &str) {
 /// Starts the server, and checks that it has every commit of `Guild` that the release printed.
 fn assert_whole(world: &World, server: &mut LocalServer) -> User {
     start(server);
+    servers::confirm_silence(PROGRAM.as_ref(), server);
     let ada = world.user("ada");
     ada.ok(&format!("--direct group show Guild --server {}", server.hint));
     let recorded = fs::read_to_string(world.path().join("recorded/answers.jsonl")).unwrap();

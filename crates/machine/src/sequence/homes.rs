@@ -135,6 +135,10 @@ impl View {
                     }
                 }
             }
+            HomeStep::Silent => {
+                self.group_mut(id)?.homes.forget_telling();
+                changes.homes.insert(id);
+            }
             HomeStep::Erased { server } => {
                 let keeps_formers = self.rules().has(Rule::FormersAreKept);
                 let tenure = Arc::make_mut(&mut self.group_mut(id)?.tenure);

@@ -36,8 +36,17 @@ pub fn start(program: &Path, format: &str, directory: &Path) -> [LocalServer; 3]
             }
             std::thread::sleep(Duration::from_millis(20));
         }
+        confirm_silence(program, server);
     }
     servers
+}
+
+/// Has `server` go on without witnesses that are gone, or no longer where its data says.
+pub fn confirm_silence(program: &Path, server: &LocalServer) {
+    let mut confirm = Command::new(program);
+    confirm.args(["server", "confirm-silence", "--config"]).arg(server.config_file());
+    let output = confirm.output().unwrap();
+    assert!(output.status.success(), "{output:?}");
 }
 
 /// Runs `guildhall upgrade` for every replica at once.

@@ -4,9 +4,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use guildhall_host::{Host, Random};
+use guildhall_host::{Handler, Host, Incoming, Random, Response, Route};
 use guildhall_log::Role;
-use guildhall_protocol::{Hint, PublicKey, SecretKey, Tag, hash};
+use guildhall_protocol::{Hint, PublicKey, Request, SecretKey, Tag, decode_versioned, hash};
 use guildhall_server::{Allow, Config, OpenError, Server, Status};
 use guildhall_testhost::{Image, Node, World};
 use parking_lot::Mutex;
@@ -60,6 +60,19 @@ impl Random for Dice {
             None => bytes.iter_mut().zip(self.constant.iter().cycle()).for_each(|(a, b)| *a = *b),
         }
         self.seeds.lock().extend(<[u8; 32]>::try_from(&*bytes));
+    }
+}
+
+struct Unpolled(Arc<Server>);
+
+impl Handler for Unpolled {
+    fn handle(self: Arc<Self>, call: Incoming) -> Response {
+        match decode_versioned(&call.body) {
+            Ok(Request::Vouch { .. }) if call.route == Route::Client => {
+                Box::pin(futures::stream::empty())
+            }
+            _ => self.0.clone().handle(call),
+        }
     }
 }
 
@@ -201,6 +214,21 @@ impl Site {
         self.crash_all();
         self.replicas().for_each(|replica| self.node(replica).disk().restore(&images[replica]));
         self.start_all().await;
+    }
+
+    /// As [`Self::restore`], for a server that means to serve its old state: it answers no successor's
+    /// poll, and gives up its silent witnesses.
+    pub async fn restore_as_liar(&self, images: &[Image]) {
+        self.crash_all();
+        self.replicas().for_each(|replica| self.node(replica).disk().restore(&images[replica]));
+        let start = async |replica| {
+            self.start(replica).await;
+            self.node(replica).serve(Arc::new(Unpolled(self.server(replica))));
+        };
+        join_all(self.replicas().map(start)).await;
+        self.settle().await;
+        self.server(0).confirm_silence().await.unwrap();
+        tokio::time::sleep(seconds(5)).await;
     }
 
     pub fn disk_bytes(&self) -> usize {

@@ -72,10 +72,10 @@ fn the_target_shows_it_at_the_start_or_when_it_is_offered_the_group_again() {
 }
 
 #[test]
-fn silent_homes_cost_two_seconds_after_a_power_cut_and_nothing_after_one_restart() {
+fn a_silent_home_costs_two_seconds_after_a_power_cut_and_nothing_after_one_restart() {
     run(async {
         let (scene, homes, _) = with_homes().await;
-        homes.iter().for_each(|home| silence(&scene, home));
+        silence(&scene, &homes[0]);
         let (site, wire) = (&scene.first, scene.wire(None));
         let write = async || {
             let (began, entry) =
@@ -99,10 +99,12 @@ fn a_home_that_starts_late_shows_it_then_and_what_was_written_meanwhile_is_kept(
     run(async {
         let (scene, homes, member) = with_homes().await;
         let (before, forgetful) = (scene.first.back_up(), scene.wire(None));
-        let _second = scene.hand_off("second").await;
+        let second = scene.hand_off("second").await;
         sleep(seconds(60)).await;
         homes.iter().for_each(Site::crash_all);
+        crate::stage::part(&scene, &scene.first, &second);
         scene.first.restore(&before).await;
+        scene.first.server(0).confirm_silence().await.unwrap();
         let entry = forgetful.entry(&key_of("owner"), scene.stream, text("ONLY HERE"));
         let answer = forgetful.call((&scene.first, 0), &forgetful.submit(vec![entry])).await;
         assert_eq!(verdicts(&answer).len(), 1);
@@ -121,6 +123,7 @@ fn commits_that_only_a_server_which_has_stood_down_has_are_kept() {
         let scene = Scene::new(Policy::Full).await;
         let (site, before, forgetful) = (&scene.first, scene.first.back_up(), scene.wire(None));
         let second = scene.hand_off("second").await;
+        crate::stage::part(&scene, site, &second);
         site.restore(&before).await;
         let entry = forgetful.entry(&key_of("owner"), scene.stream, text("ONLY HERE"));
         assert_eq!(
@@ -131,6 +134,7 @@ fn commits_that_only_a_server_which_has_stood_down_has_are_kept() {
         let chain = scene.owner.chain().unwrap().part(0, Some(card));
         let shown = Request::Witness { group: scene.owner.id(), chain, statement: None };
         forgetful.call((site, 0), &shown).await;
+        scene.world.heal();
         sleep(seconds(90)).await;
         assert!(site.is_in_phase("stood down"));
         assert_ne!(site.files_with(b"ONLY HERE"), []);

@@ -17,7 +17,7 @@ async fn hand_off_and_pretend(scene: &Scene, after: Duration, deaf: &[&Site]) ->
     cut_off("owner:0");
     scene.owner.hand_off(&second.hint()).await.unwrap();
     sleep(after).await;
-    scene.first.restore(&before).await;
+    scene.first.restore_as_liar(&before).await;
     scene.world.heal();
     second.each(|node| cut_off(node.address()));
     second

@@ -201,8 +201,11 @@ pub fn hide_branches(home: &Site) {
 pub async fn serve_a_rival(scene: &Scene, meanwhile: impl AsyncFnOnce(ChainPart)) -> (Site, Group) {
     let device = scene.device(&key_of("owner"), Options::default());
     let homes = scene.world.node("home:0");
-    scene.first.each(|node| scene.world.cut(node.address(), homes.address()));
-    scene.world.cut(device.node.address(), homes.address());
+    let cut_off_the_home = || {
+        scene.first.each(|node| scene.world.cut(node.address(), homes.address()));
+        scene.world.cut(device.node.address(), homes.address());
+    };
+    cut_off_the_home();
     scene.first.settle().await;
     let before = scene.first.back_up();
     device.group.hand_off(&scene.first.hint()).await.unwrap();
@@ -212,7 +215,11 @@ pub async fn serve_a_rival(scene: &Scene, meanwhile: impl AsyncFnOnce(ChainPart)
     let Frame::Chain(part) = scene.wire(None).call((&scene.first, 0), &request).await else {
         panic!()
     };
+    // It serves again only once its witness has answered.
+    scene.world.heal();
     scene.first.restore(&before).await;
+    sleep(seconds(1)).await;
+    cut_off_the_home();
     meanwhile(part).await;
     let second = scene.site("second").await;
     hand_off_past_the_homes(scene, &second).await;
@@ -337,6 +344,7 @@ fn a_server_that_was_shown_a_rival_can_still_be_handed_the_group() {
         // Or the first server would learn of the rival from it, and make no other handoff.
         scene.first.each(|from| third.each(|to| scene.world.cut(from.address(), to.address())));
         let mislead = async |rival| {
+            crate::stage::part(&scene, &scene.first, &third);
             show(&scene, &third, rival).await;
             third.each(|node| scene.world.cut("owner:0", node.address()));
         };

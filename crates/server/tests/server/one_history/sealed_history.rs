@@ -77,7 +77,7 @@ pub async fn pretend(scene: &Scene, second: &Site) {
     let before = scene.first.back_up();
     scene.owner.hand_off(&second.hint()).await.unwrap();
     sleep(seconds(600)).await;
-    scene.first.restore(&before).await;
+    scene.first.restore_as_liar(&before).await;
     scene.first.server(0).confirm_time(scene.wire(None).now()).await.unwrap();
 }
 

@@ -268,7 +268,7 @@ fn a_newcomer_whom_a_former_authority_takes_in_on_its_last_vouches_hears_within_
         scene.first.each(|node| scene.world.cut(node.address(), newcomer.node.address()));
         let second = scene.hand_off("second").await;
         homes.iter().chain([&second]).for_each(deaf);
-        scene.first.restore(&before).await;
+        scene.first.restore_as_liar(&before).await;
         scene.world.heal();
         homes.iter().chain([&second]).for_each(deaf);
         while !matches!(session.next().await.unwrap(), Some(Event::Handoff(_))) {}

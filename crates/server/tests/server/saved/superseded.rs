@@ -84,6 +84,7 @@ fn receipts_that_a_rolled_back_server_gave_are_kept_also_if_it_then_loses_two_re
             let second = scene.hand_off("second").await;
             // The true history has other commits at the same positions.
             scene.chatter(3).await;
+            crate::stage::part(&scene, site, &second);
             site.restore(&before).await;
             let entry = |stream, content| forgetful.entry(&key_of("owner"), stream, content);
             let entry = match place {
@@ -103,6 +104,7 @@ fn receipts_that_a_rolled_back_server_gave_are_kept_also_if_it_then_loses_two_re
                 site.settle().await;
                 site.restore(&[site.back_up().remove(0), <_>::default(), <_>::default()]).await;
             }
+            scene.world.heal();
             show_chain(&scene, &second).await;
             sleep(seconds(90)).await;
             assert_ne!(site.files_with(b"ONLY HERE"), [], "{place:?}, held: {is_held}");

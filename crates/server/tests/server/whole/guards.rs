@@ -74,7 +74,7 @@ fn a_tail_that_is_behind_gets_nothing_that_a_former_authority_signed_past_the_tr
             scene.owner.hand_off(&second.hint()).await.unwrap();
             scene.chatter(3).await;
             sleep(seconds(600)).await;
-            scene.first.restore(&before).await;
+            scene.first.restore_as_liar(&before).await;
             scene.world.heal();
             // The true authority keeps calling the home, and must not get through before the false commits.
             second.config.replicas.iter().for_each(|address| scene.world.cut(address, "home:0"));

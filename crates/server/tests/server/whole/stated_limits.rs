@@ -114,7 +114,7 @@ fn a_target_takes_no_copy_without_a_message_that_a_home_has_relayed() {
         reach(&mut session, scene.stream, receipt.position()).await;
         // A liar does not heed its witness.
         part(&scene, &scene.first, &home);
-        scene.first.restore(&before).await;
+        scene.first.restore_as_liar(&before).await;
 
         assert!(!hand_off(&scene, &second).await, "K62: the target serves without the message");
     });

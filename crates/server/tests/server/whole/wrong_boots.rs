@@ -87,6 +87,7 @@ fn a_wrong_boot_leaves_no_harm_if_it_is_short_or_a_witness_answers() {
             assert!(is_unconfirmed(site) && dating_error_s(&scene).await <= 2);
 
             boot_with_clocks(site, 0).await;
+            site.server(0).confirm_silence().await.unwrap();
             join(&scene, &link).await.unwrap();
             let _second = scene.hand_off("second").await;
             scene.owner.hand_off(&site.hint()).await.unwrap();
@@ -111,6 +112,9 @@ fn after_a_real_outage_the_time_is_right_in_two_minutes_or_once_a_witness_answer
                 home.start_all().await;
             }
             site.start_all().await;
+            if home_is == "gone" {
+                site.server(0).confirm_silence().await.unwrap();
+            }
             let began = Instant::now();
             assert!(join(&scene, &scene.link).await.is_err());
             assert_eq!(invite(&scene, 1).await.is_ok(), home_is == "up");

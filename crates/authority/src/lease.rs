@@ -1,0 +1,109 @@
+//! A group that has witnesses is not served while all of them are silent, if they may know better.
+//!
+//! That is so after a start, until one has had the chance to show a lost tick, and at any time if the
+//! group has a standby, which may have rescued it. Only a home that has filed the chain is waited for.
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use guildhall_machine::{Command, Group, HomeStep};
+use guildhall_protocol::{GroupId, Hint, Problem};
+use guildhall_replica::{Answer, Shard};
+
+use crate::witnesses::witnesses_of;
+use crate::{Authority, Cut, LocalTenure};
+
+impl Authority {
+    fn has_inquired(&self, group: GroupId) -> bool {
+        self.inquiries[self.replica.config.log_of(group)].has_ended()
+    }
+
+    /// The witnesses of `group` that have filed its chain, and then its standby. Empty without the former.
+    fn lessors<'a>(&self, group: &'a Group) -> Vec<&'a Hint> {
+        let (own, now) = (self.replica.config.key.public(), self.replica.shards[0].log.now());
+        let is_told = |hint: &&Hint| hint.server != own && group.homes.is_told(&hint.server);
+        let mut hints = Vec::from_iter(witnesses_of(group, now).filter(is_told));
+        hints.extend(group.tenure.standby().filter(|_| !hints.is_empty()));
+        hints
+    }
+
+    /// The servers of which one must answer before `group` is served. Empty if it waits for none.
+    fn awaited_by<'a>(&self, group: &'a Group) -> Vec<&'a Hint> {
+        let has_inquired = self.has_inquired(group.id().group);
+        if !group.tenure.governs() || has_inquired && group.tenure.standby().is_none() {
+            return Vec::new();
+        }
+        let lessors = self.lessors(group);
+        if lessors.iter().any(|it| self.answers.is_recent(it)) { Vec::new() } else { lessors }
+    }
+
+    /// Whether groups of `shard` still wait after the start. Ticks cover the whole server, so any
+    /// group's witness will do.
+    pub(crate) fn awaits_first_witness(&self, shard: &Shard) -> bool {
+        let is_heard =
+            |it: &Arc<Group>| self.lessors(it).iter().any(|it| self.answers.is_recent(it));
+        shard.view().groups.values().any(|group| !self.awaited_by(group).is_empty())
+            && !self.replica.shards.iter().any(|it| it.view().groups.values().any(is_heard))
+    }
+
+    /// The groups that are not served because this replica has called their witnesses in vain.
+    pub fn unwitnessed_groups(&self) -> Vec<GroupId> {
+        let views = Vec::from_iter(self.replica.shards.iter().map(Shard::view));
+        let waits = |group: &&Arc<Group>| {
+            self.awaited_by(group).iter().any(|hint| self.silences.is_recent(hint))
+        };
+        let groups = views.iter().flat_map(|view| view.groups.values());
+        groups.filter(waits).map(|group| group.id().group).collect()
+    }
+
+    /// Takes the operator's word that the silent witnesses know no better. Each is waited for again
+    /// only once it has filed the chain anew.
+    pub async fn confirm_silence(&self) -> Result<(), Problem> {
+        for shard in &self.replica.shards {
+            let view = shard.confirmed_view().await.or(Err(Problem::Unavailable))?;
+            for group in view.groups.values().filter(|it| !self.awaited_by(it).is_empty()) {
+                let command = Command::Homes { tenure: group.id(), step: HomeStep::Silent };
+                shard.propose(&command).await.or(Err(Problem::Unavailable))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl LocalTenure {
+    /// A current cut that signs nothing, for what can end the wait: a witness's new addresses, or
+    /// the standby's dismissal.
+    pub(crate) async fn current_without_lease(&self) -> Answer<Cut> {
+        self.redirect()?;
+        self.shard().log.confirm().await?;
+        self.hear_witnesses().await;
+        self.recent().await
+    }
+
+    /// Ends the request unless the witnesses have had their say, and lately enough.
+    pub(crate) async fn check_lease(&self) -> Answer<()> {
+        if !self.authority.has_inquired(self.id.group) {
+            // Nobody can be heard without a quorum.
+            self.shard().log.confirm().await?;
+            self.hear_witnesses().await;
+        }
+        let Some(cut) = self.glance() else { return Ok(()) };
+        let awaited = self.authority.awaited_by(&cut.group);
+        if awaited.is_empty() {
+            return Ok(());
+        }
+        // The replica that polls may be the only one that is cut off.
+        let mut answers = FuturesUnordered::new();
+        for hint in awaited {
+            answers.push(self.hear(hint, cut.group.tenure.chain.last()));
+        }
+        while let Some(answer) = answers.next().await {
+            if answer.is_some() {
+                return Ok(());
+            }
+        }
+        self.redirect()?;
+        Err(Problem::Unavailable.into())
+    }
+}

@@ -1,0 +1,79 @@
+//! A group with a standby is served only while that, or a witness, answers.
+
+use guildhall_protocol::Policy;
+
+use super::starts::add_witness;
+use crate::harness::*;
+use crate::stage::*;
+
+/// A group, its witness and its standby.
+async fn guarded() -> (Scene, [Site; 2]) {
+    let scene = Scene::new(Policy::Full).await;
+    let (home, standby) = (add_witness(&scene, "home").await, scene.site("standby").await);
+    scene.owner.set_standby(Some(&standby.hint())).await.unwrap();
+    sleep(seconds(5)).await;
+    (scene, [home, standby])
+}
+
+#[test]
+fn a_server_that_is_cut_off_confirms_nothing_after_a_rescue() {
+    run(async {
+        let (scene, sites) = guarded().await;
+        let neighbour = scene.member().await;
+        sleep(seconds(5)).await;
+        for site in &sites {
+            part(&scene, &scene.first, site);
+            site.each(|node| scene.world.cut(neighbour.node.address(), node.address()));
+        }
+        scene.first.each(|node| scene.world.cut("owner:0", node.address()));
+        scene.owner.rescue(None).await.unwrap();
+        sleep(seconds(20)).await;
+        assert!(neighbour.group.send_text(scene.stream, "late").await.is_err());
+        assert!(scene.first.statuses().iter().any(|it| !it.unwitnessed_groups.is_empty()));
+    });
+}
+
+#[test]
+fn either_the_witness_or_the_standby_keeps_the_group_served() {
+    for dead in [0, 1] {
+        run(async {
+            let (scene, sites) = guarded().await;
+            sites[dead].crash_all();
+            sleep(seconds(60)).await;
+            scene.say("served").await;
+        });
+    }
+}
+
+#[test]
+fn so_does_a_witness_that_only_the_polling_replica_cannot_reach() {
+    run(async {
+        let (scene, sites) = guarded().await;
+        let leader = scene.first.node(scene.first.leader());
+        for site in &sites {
+            site.each(|node| scene.world.cut(leader.address(), node.address()));
+        }
+        for _ in 0..3 {
+            sleep(seconds(60)).await;
+            scene.say("served").await;
+        }
+    });
+}
+
+#[test]
+fn with_both_dead_it_goes_on_when_one_returns_or_the_owner_or_the_operator_says_so() {
+    for way in 0..3 {
+        run(async {
+            let (scene, sites) = guarded().await;
+            sites.iter().for_each(Site::crash_all);
+            sleep(seconds(30)).await;
+            assert!(scene.owner.snapshot().await.is_err());
+            match way {
+                0 => sites[0].start_all().await,
+                1 => drop(scene.owner.set_standby(None).await.unwrap()),
+                _ => scene.first.server(0).confirm_silence().await.unwrap(),
+            }
+            scene.say("served").await;
+        });
+    }
+}

@@ -1,0 +1,105 @@
+//! After all its replicas have stopped, a server hears those who may know better before it serves.
+
+use guildhall_protocol::Policy;
+
+use crate::harness::*;
+
+/// A member's home elsewhere.
+pub async fn add_witness(scene: &Scene, name: &str) -> Site {
+    let home = scene.home(name).await;
+    scene.join(&scene.resident(&home).await).await;
+    home
+}
+
+#[test]
+fn a_witness_shows_a_rollback_to_before_the_first_tick() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (_home, writer) = (add_witness(&scene, "home").await, scene.member().await);
+        scene.first.settle().await;
+        let disks = scene.first.back_up();
+        sleep(seconds(30)).await;
+        let position = scene.say("saved").await;
+        sleep(seconds(30)).await;
+        scene.first.restore(&disks).await;
+        assert!(writer.group.send_text(scene.stream, "another").await.is_err());
+        assert!(scene.first.is_in_phase("held"));
+
+        scene.first.server(0).reopen(false).await.unwrap();
+        sleep(seconds(60)).await;
+        assert!(writer.group.send_text(scene.stream, "next").await.unwrap().position() > position);
+    });
+}
+
+/// The successor restarts, so that it has the former server's addresses only from its disks.
+async fn hand_off_long_ago(scene: &Scene) -> Site {
+    let second = scene.hand_off("second").await;
+    sleep(seconds(60)).await;
+    scene.first.crash_all();
+    second.crash_all();
+    second.start_all().await;
+    sleep(seconds(100)).await;
+    second
+}
+
+#[test]
+fn a_source_that_goes_back_to_before_its_handoff_confirms_nothing() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let absent = scene.member().await;
+        scene.first.settle().await;
+        let (disks, _second) = (scene.first.back_up(), hand_off_long_ago(&scene).await);
+        scene.first.restore(&disks).await;
+        let receipt = absent.group.send_text(scene.stream, "late").await.unwrap();
+        assert_eq!(receipt.header().tenure, 1);
+    });
+}
+
+#[test]
+fn a_reopening_revives_no_group_that_was_handed_away() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (absent, keeper) =
+            (scene.member().await, Keeper::new(&scene.world, "kept", &scene.first));
+        keeper.back_up().await.unwrap();
+        let _second = hand_off_long_ago(&scene).await;
+        keeper.restore(&scene.first, &[0]).await;
+        scene.first.server(0).reopen(true).await.unwrap();
+        let receipt = absent.group.send_text(scene.stream, "late").await.unwrap();
+        assert!(ids(&history(&scene.owner, scene.stream).await).contains(&receipt.id()));
+    });
+}
+
+#[test]
+fn a_reboot_needs_no_operator_while_one_witness_lives() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let homes = [add_witness(&scene, "dead").await, add_witness(&scene, "live").await];
+        sleep(seconds(30)).await;
+        homes[0].crash_all();
+        scene.first.crash_all();
+        scene.first.start_all().await;
+        scene.say("served").await;
+    });
+}
+
+#[test]
+fn with_every_witness_dead_it_needs_the_operators_word_once() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (site, home) = (&scene.first, add_witness(&scene, "home").await);
+        sleep(seconds(30)).await;
+        home.crash_all();
+        site.crash_all();
+        site.start_all().await;
+        assert!(scene.owner.send_text(scene.stream, "early").await.is_err());
+        assert!(site.statuses().iter().all(|it| it.unwitnessed_groups == [scene.owner.id()]));
+
+        site.server(1).confirm_silence().await.unwrap();
+        scene.say("served").await;
+        site.crash_all();
+        site.start_all().await;
+        scene.say("served again").await;
+        assert!(site.statuses().iter().all(|it| it.unwitnessed_groups.is_empty()));
+    });
+}

@@ -1,0 +1,46 @@
+# The start rule and the lease
+
+## The problem
+
+A server on reverted disks sees what a power cut shows. One that is cut off sees what dead homes show. Both served, and gave receipts for positions that had another commit:
+K6, K61, K341, K722 and K723. Two bounds limit the cure. A plain reboot needs no operator if a group has no witness, or if only some are dead. A dead standby stops no group that hears from a witness.
+
+## The rules
+
+1. After all replicas have stopped, a group for which no witness vouches listens for 5 s before it commits, answers, says `Stopped` or is reopened. A successor polls its last four former servers every 3 s, and shows its chain to one that lacks it.
+2. If a home elsewhere has filed the group's chain, the group then waits until a witness answers. That of any group will do, since ticks cover the whole server.
+3. If it also has a standby, it is served only within 20 s of an answer by that, or by a witness.
+4. `server confirm-silence` lifts the last two, and so does any new record of the chain, such as the standby's dismissal.
+
+| Question | Chosen | Not taken, by reasoning |
+|---|---|---|
+| Where the operator's word is stored | The homes become untold. One that files the chain again is a witness again. | A list of servers that are never waited for: new state, and a home that returns would protect nothing. |
+| Who skips the 5 s | A group with a vouch, a server with no groups, and a replica whose fellows have both listened | A group that was never handed off: the reverted disks say just that. |
+| What renews the lease | Any answer. A witness with a later chain is asked for it next. | Only a vouch for the last record: every new record would stop the group until the next poll. |
+| A replica whose poller is cut off | It asks for itself when a request finds the lease over, at most once in 5 s | All three poll: thrice the connections |
+
+My first version also kept out a home's new card, so a server whose only witness had moved during the stop waited for good. An older test caught that.
+About twenty tests had an honest server on old disks play a liar. It now has to ignore its successor's polls, and give up its witnesses.
+
+## What stays open, and why
+
+Each claim is put so that one counterexample refutes it.
+
+**A. With no witness and no successor that calls, a snapshot of a cleanly stopped server forks (K6).** Take two runs. In one the server stops and starts. In the other it stops, is copied, starts, confirms a commit at position p, and goes back to the copy.
+At the last start its disks and all that it hears are the same in both, but for the clock, and the first run may have been off for as long. The first bound says that it serves in the first run, so it does in the second. It then uses p again, unless it leaves its positions at *every* start.
+That is possible, but each time takes a record of the chain, which is finite. So this is a price, and no proof that nothing can be done. A member who holds p can tell it, but another may write first.
+
+**B. The same for a snapshot of a running server** can be closed: leave the positions only after an unclean stop. That was designed and **not built**, for lack of time. Nor does a client send its head with its first write.
+
+**C. A witness that answers may have missed the lost commits.** It has a tick of up to 13 s before, or an older one if it was down. To wait for all witnesses breaks the first bound.
+
+**D. A rescue does not wait for the lease to end (K723).** So the old server can confirm for up to 20 s after the cut, even if the rescue was quicker. The wait was **not built**. It needs the lease counted from the question and across a suspension, longer time limits in both clients, and a decision on `standby.toml`, which rescues 3 s after its cut.
+
+**E. A cut-off server with no witness, or with one on its own side, goes on after a rescue.** It sees just what it would if the standby and the other witnesses were dead. With a witness, the second bound says that it must then serve. With none, to stop would let a dead standby stop the group.
+
+**F. Between a new record, or a home's new card, and the next filing by that home, it is not waited for.** That is about a round trip, but for as long as a cut lasts.
+
+## Cost
+
+None was timed. By the rules: 5 s after a stop of all replicas, for groups with no live witness. One command if all witnesses are dead at a start, or beside a dead standby. A call every 3 s to each of four former servers for good, even if they are gone.
+A server that is begun anew under a key whose ticks a witness has is held once. After a rollback to before the first tick, the loss is dated 1970, since the log has no better time.
