@@ -30,6 +30,11 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [Builds that cannot talk](decisions/builds-that-cannot-talk.md)
 - [Who may refuse a commit by a rate](decisions/rates-in-replays.md)
 - [The invites of a link are tied by a salt](decisions/tied-invites.md)
+- [A loss waits beside its copy](decisions/a-loss-waits-beside-its-copy.md)
+- [The grounds of a succession](decisions/grounds-of-a-succession.md)
+- [Partitions, and faults in the middle of a step](decisions/partitions-in-the-checks.md)
+- [Knowing that a replacement has reached every group](decisions/whole-list-of-groups.md)
+- [The start rule and the lease](decisions/the-start-rule-and-the-lease.md)
 
 ### Finding the authority
 
@@ -184,7 +189,7 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [The baseline](runs/baseline.md)
 - [How long each call takes](runs/calls-before-0.2.0.md)
 - [Are the changed tests as strict?](runs/changed-tests.md), and [those of 0.6.0](runs/changed-tests-of-0.6.0.md)
-- [What the fixes of 0.6.0 cost](runs/what-the-fixes-of-0.6.0-cost.md), and [leads that nobody has followed](runs/leads-of-0.6.0.md)
+- [What the fixes of 0.6.0 cost](runs/what-the-fixes-of-0.6.0-cost.md), [what became of the admitted faults](runs/what-became-of-the-admitted-faults.md), and [leads that nobody has followed](runs/leads-of-0.6.0.md)
 - [Checks that fail, and whom a seal accuses](runs/checks-that-fail.md)
 - [Timing every call, and three faults](runs/every-call.md)
 - [Every call, beside 0.4.0](runs/every-call-beside-0.4.0.md)

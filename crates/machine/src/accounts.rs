@@ -50,12 +50,11 @@ impl View {
 }
 
 #[test]
-#[should_panic(expected = "K1011: the vault passes for whole")]
 fn a_rollback_that_a_witness_shows_marks_the_vaults() {
     use crate::{Changes, Command};
 
     let (mut view, keys) = (View::default(), guildhall_protocol::Keyring::generate([1; 16]));
     view.vaults.insert(keys.vault([]).unwrap().into());
     view.apply(9, Command::WentBack { since: 1, shown: 5 }, &mut Changes::default());
-    assert!(view.vaults.rows()[&keys.user()].gap.is_some(), "K1011: the vault passes for whole");
+    assert!(view.vaults.rows()[&keys.user()].gap.is_some(), "the vault passes for whole");
 }

@@ -79,6 +79,8 @@ pub(crate) enum Rule {
     FormersAreKept,
     /// A log's first tick passes over earlier ones only if its groups have been held.
     OnlyHoldsSettleTicks,
+    /// A rollback that a witness shows marks each vault, as a restore does.
+    RollbacksMarkVaults,
     /// Rival branches are filed, and stop a tenure that yields to them. A released one may be left for
     /// another branch. A loss need not be numbered above all rivals.
     Disputes,
@@ -98,7 +100,7 @@ impl Rule {
             CopiesHaveNoRates | PurgesAreChecked | StandbysOwePurges => 5,
             TiedInvites | StrangersApart | SlowReturns => 5,
             AnyWholeCopy => 5,
-            OnlyHoldsSettleTicks => 5,
+            OnlyHoldsSettleTicks | RollbacksMarkVaults => 5,
             ContactsWithCommits | FormersAreKept => 5,
             Disputes => 5,
         }

@@ -90,6 +90,9 @@ impl View {
         self.hold_as(|before| Halt::Restored { before, copied: since }, changes);
         self.drop_unfinished_copies(changes);
         Arc::make_mut(&mut self.ticks).settle(shown);
+        if self.rules().has(Rule::RollbacksMarkVaults) {
+            self.vaults.mark_restored();
+        }
         Outcome::Done
     }
 

@@ -24,4 +24,5 @@ mod stage;
 mod stolen_moderators;
 mod strays;
 mod two_histories;
+mod untied_links;
 mod wrong_clocks;
