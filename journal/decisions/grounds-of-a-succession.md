@@ -31,7 +31,7 @@ The list of entries keeps its encoding: whatever comes before the circle's `Crea
 Readers blame whoever serves a purge with no warrant. So a target or a standby keeps no copy with such an heir, and a server names none in a circle whose owner a lying source has removed.
 Unmarked circles are exempt: a torn copy of data format 3 could remove an owner with no cause.
 
-An heir's warrant now rests on earlier owners', so a line of successions could make it any size. A circle that has had over 256 owners gets no heir.
+An heir's warrant now rests on earlier owners', so a line of successions could make it any size. A circle that has had over 256 owners gets no heir. A copy is [not held to that number](../bugs/K1100-many-heirs-pin-a-group.md).
 
 ## Cost
 

@@ -198,7 +198,7 @@ impl Authority {
             PeerRequest::Continues { tenure, earlier, head, run } => {
                 self.tenure(tenure).continues(caller, earlier, (head, run)).await?
             }
-            PeerRequest::HasMore { group, size } => self.has_more(caller, group, size).await?,
+            PeerRequest::HasMore { group } => self.has_more(caller, group).await?,
             PeerRequest::PurgedIn { tenure, heads, period } => {
                 self.tenure(tenure).purged_in(caller, heads, period).await?
             }

@@ -124,14 +124,27 @@ impl Authority {
         // A tenure that serves stops once a better branch is filed, or by a settlement.
         let settles = order.value.settles.clone();
         let served = view.groups.get(&ours.tenure()).filter(|it| it.tenure.governs());
+        let governs = served.is_some();
         let served = served
             .filter(|it| settles.is_some() || it.tenure.chain.contest(&known.chain).is_better());
         if view.filed_loss(group) == Some(&known.chain) && settles.is_none() {
             self.run_for_owner(group, ticket).await?;
-        } else if let Some(copy) = view.stopped(group).or(served) {
-            let due = match settles {
+        } else {
+            let plain = LossOrder { settles, ..known.chain.loss_order(own) };
+            let (owner, owner_key) = plain.giver(&known.chain);
+            let claim = order.claim(owner_key);
+            let is_owners = replica.signatures.holds(group, claim).await
+                && plain.settles.as_ref().is_none_or(|it| known.chain.admits_settlement(it));
+            // A copy may be kept for a hidden circle alone, so others are answered as if there were none.
+            let Some(copy) = view.stopped(group).or(served).filter(|_| is_owners) else {
+                if order.value == plain && (!governs || served.is_some()) {
+                    return Err(Problem::NotAllowed.into());
+                }
+                return Ok(Frame::Chain(replica.chain_part(&known, 0)));
+            };
+            let due = match plain.settles {
                 None => known.chain.loss_order_for(own, &copy.tenure.chain),
-                settles => LossOrder { settles, ..known.chain.loss_order(own) },
+                Some(_) => plain,
             };
             let branch =
                 if due.overrules.is_some() { &copy.tenure.chain } else { &known.chain }.clone();
@@ -139,14 +152,10 @@ impl Authority {
                 return Ok(Frame::Chain(replica.chain_part(&Known::new(branch, known.card), 0)));
             }
             let is_rescue = matches!(choice, CopyChoice::Rescue | CopyChoice::Kept { .. });
-            let (owner, owner_key) = due.giver(&known.chain);
-            let claim = order.claim(owner_key);
             if !replica.config.can_govern()
                 || !copy.may_declare_loss(&branch, own, true)
-                || !replica.signatures.holds(group, claim).await
                 || claim.key == owner && !has_phrase(copy, claim.key, claim.digest, cosignature)
                 || due.overrules.is_some_and(|left| !branch.admits_overruling(&left))
-                || due.settles.as_ref().is_some_and(|it| !branch.admits_settlement(it))
                 || copy.is_unfinished_copy()
                 || is_rescue && !copy.is_for_rescue(&known.chain, own)
             {

@@ -117,7 +117,7 @@ impl View {
     }
 
     /// Gives each stopped tenure of a beaten branch a number that `known` can never come to.
-    fn make_way_for(&mut self, known: &Known, changes: &mut Changes) {
+    pub(super) fn make_way_for(&mut self, known: &Known, changes: &mut Changes) {
         let (last, group) = (known.tenure(), known.chain.group());
         let is_in_the_way = |held: &TenureState| {
             (last.number + 1..=CHAIN_RECORDS_MAX as u32).contains(&held.id.number)

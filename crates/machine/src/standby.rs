@@ -271,7 +271,8 @@ impl View {
     /// one is only stopped if a loss has ended it, since it may be all that is left of what was lost.
     /// So is one whose own loss a witness may have.
     pub(super) fn erase_if_dismissed(&mut self, group: GroupId, changes: &mut Changes) {
-        let Some(Known { chain, .. }) = self.directory.get(&group).map(|it| &**it) else { return };
+        let Some(known) = self.directory.get(&group).cloned() else { return };
+        let chain = &known.chain;
         // Nobody waited for it meanwhile, so a copy from before cannot serve a new appointment.
         let has_had_other = |own: &Chain| {
             chain.records()[own.records().len()..].iter().any(|it| names_other(it, own))
@@ -292,9 +293,12 @@ impl View {
         let is_kept = |TenureState { chain: own, .. }: &TenureState| {
             let mut later = chain.records().iter().skip(own.records().len());
             let end = later.find(|it| matches!(it, Record::Loss(_)) || names_other(it, own));
+            let has_loss =
+                matches!(end, Some(Record::Loss(_))) || self.stored_losses.contains_key(&group);
+            // Another branch tells only a standby that it knows of what to purge.
+            let is_known = || own.provisions().standby.is_some_and(|it| chain.knows_of_standby(it));
             self.rules().has(Rule::AnyWholeCopy)
-                && chain.has(own.last())
-                && (matches!(end, Some(Record::Loss(_))) || self.stored_losses.contains_key(&group))
+                && if chain.has(own.last()) { has_loss } else { is_known() }
         };
         let dismissed = self.held(group).filter(is_dismissed).map(|it| it.tenure.clone());
         for (is_kept, copy) in Vec::from_iter(dismissed.map(|it| (is_kept(&it), it))) {
@@ -308,6 +312,7 @@ impl View {
             self.rename(copy.id, TenureState { phase, ..stopped }, changes);
             self.stop_following(id, changes);
             self.group_mut(id).into_iter().for_each(Group::cease_to_be_copy);
+            self.make_way_for(&known, changes);
         }
     }
 }

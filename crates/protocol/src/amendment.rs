@@ -88,14 +88,28 @@ impl Record {
 impl Chain {
     /// Whether a record has named `server` as the standby.
     pub fn has_had_standby(&self, server: PublicKey) -> bool {
-        self.records().iter().any(|record| {
-            matches!(record, Record::Amendment { amendment, .. }
-                if amendment.value.change == Provision::Standby(Some(server)))
-        })
+        self.records().iter().any(|record| record.names_standby(server))
+    }
+
+    /// The same, here or on a branch that this one has overruled.
+    pub fn knows_of_standby(&self, server: PublicKey) -> bool {
+        self.records().iter().any(|record| record.shows_standby(server))
     }
 
     /// The amendment that would make `change` next.
     pub fn amendment(&self, change: Provision) -> Amendment {
         Amendment { version: RECORD_VERSION, group: self.group(), previous: self.last(), change }
+    }
+}
+
+impl Record {
+    fn names_standby(&self, server: PublicKey) -> bool {
+        matches!(self, Self::Amendment { amendment, .. }
+            if amendment.value.change == Provision::Standby(Some(server)))
+    }
+
+    fn shows_standby(&self, server: PublicKey) -> bool {
+        let left = self.overruling().and_then(|it| crate::decode::<Vec<Self>>(&it.records).ok());
+        self.names_standby(server) || left.iter().flatten().any(|it| it.shows_standby(server))
     }
 }

@@ -83,9 +83,8 @@ pub enum PeerRequest {
     Block { group: GroupId, stream: StreamId, index: u64 },
     /// By a handoff's source: who must still wait in slow mode.
     Waits { tenure: TenureId, attempt: u64, waits: Vec<guildhall_machine::Wait> },
-    /// By the group's server, whose stopped copy has a group-wide stream of this size: has the standby's
-    /// a member's commit beyond that?
-    HasMore { group: GroupId, size: u64 },
+    /// By the group's server, which has stopped: what must its copy have, to lack nothing of the standby's?
+    HasMore { group: GroupId },
     /// By a server with a stopped copy: what up to these heads has been purged in this time?
     PurgedIn { tenure: TenureId, heads: Vec<Head>, period: RangeInclusive<Time> },
     /// By a handoff's source, to a home: bring this to the server that `chain` ends with.
@@ -219,6 +218,8 @@ pub enum PeerFrame {
     Parcel(guildhall_protocol::Parcel),
     /// Each with its user and their vault's residence.
     Certificates(Vec<(PublicKey, Certificate, Option<Signature>)>),
+    /// A standby has more than any copy that lacks this commit of the group-wide stream.
+    MoreUnless(Head),
 }
 
 /// Where an import goes in a copy, and the room that it needs.

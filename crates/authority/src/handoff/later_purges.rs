@@ -19,7 +19,8 @@ use crate::peers::Peer;
 
 /// Streams in one question.
 const HEADS_MAX: usize = 256;
-/// Commits that one answer searches. Past that it is `No`, and the asker takes a shorter period.
+/// Group-wide commits that one answer searches. Past that it is `No`, and the asker takes a shorter
+/// period. No circle counts, or the refusal would measure it.
 const SEARCHED_MAX: u64 = 1 << 17;
 const PERIOD_S_MAX: Time = 1 << 20;
 
@@ -81,7 +82,7 @@ impl Common {
             for (id, stream) in &copy.streams {
                 let size = sizes.get(id).copied().unwrap_or(0);
                 if !(size == 0 && stream.state().roster.is_empty())
-                    && Reader::new(stream, archive, reach).has_members_commit_from(size)?
+                    && Reader::new(stream, archive, reach).last_members_commit()? >= size
                 {
                     return Ok(false);
                 }
@@ -95,9 +96,11 @@ impl Common {
     pub async fn follow_purges(&mut self, local: &LocalTenure, known: &Known) -> Option<()> {
         loop {
             let until = self.since.saturating_add(self.period_s);
-            let Ok((time, answers)) = ask(local, known, &self.heads, self.since..=until).await?
-            else {
+            let answer = ask(local, known, &self.heads, self.since..=until).await;
+            let Some(Ok((time, answers))) = answer else {
+                // With no answer too, since the search of busy circles may have taken too long.
                 self.period_s = Some(self.period_s / 2).filter(|it| *it > 0)?;
+                answer.map(drop)?;
                 continue;
             };
             let rows = news(&local.glance()?.group, &self.heads, answers);
@@ -176,8 +179,8 @@ impl LocalTenure {
         heads: Vec<Head>,
         period: RangeInclusive<Time>,
     ) -> Answer<PeerFrame> {
-        if heads.len() > HEADS_MAX {
-            return Err(bad_request("too many heads"));
+        if heads.len() > HEADS_MAX || !heads.is_sorted_by(|a, b| a.stream < b.stream) {
+            return Err(bad_request("too many heads, or their streams do not ascend"));
         }
         let _ticket = self.replica().admission.admit(vec![Load::Errands])?;
         let cut = self.current().await?;
@@ -186,14 +189,14 @@ impl LocalTenure {
         let own = chain.tenures().iter().rev().skip(1).filter(|it| it.server == caller);
         let first_loss = own.map(|it| it.loss).min();
         if first_loss.is_none()
-            && !chain.has_had_standby(caller)
+            && !chain.knows_of_standby(caller)
             && keepers.iter().all(|it| it.hint.server != caller || it.is_abandoned())
         {
             return Ok(PeerFrame::No);
         }
         let has_loss = chain.current().loss > first_loss.unwrap_or(0);
         let read = move |archive: &_, reach| {
-            let (mut ranges, mut searched) = (vec![None; heads.len()], 0);
+            let mut ranges = vec![None; heads.len()];
             for (head, answer) in heads.iter().zip(&mut ranges) {
                 let stream = group.streams.get(&head.stream);
                 let Some(stream) = stream.filter(|it| has_loss || it.tip().is_group_wide()) else {
@@ -207,8 +210,7 @@ impl LocalTenure {
                     true => reader.dated_in(head.position + 1, &period)?,
                     false => 0..0,
                 };
-                searched += commits.end - commits.start;
-                if searched > SEARCHED_MAX {
+                if stream.tip().is_group_wide() && commits.end - commits.start > SEARCHED_MAX {
                     return Ok(PeerFrame::No);
                 }
                 let purged = answer.insert(reader.purged_by(commits, head.position + 1)?);

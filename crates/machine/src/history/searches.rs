@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use guildhall_protocol::{Head, Positions, Slot, Time, decode};
+use guildhall_protocol::{Content, Entry, Head, Positions, Slot, Time, decode};
 
 use super::{BLOCK_SLOTS, ReadError, Reader};
 
@@ -15,15 +15,19 @@ impl Reader<'_> {
         Ok(head.position < self.stream.size() && self.id(head.position)? == head.id)
     }
 
-    /// Whether a member may have made a commit from `start` on. It looks at one block's worth.
-    pub fn has_members_commit_from(&self, start: u64) -> Result<bool, ReadError> {
-        let end = self.stream.size().min(start.saturating_add(BLOCK_SLOTS));
-        for position in start..end {
-            if self.slot(position)?.entry().is_none_or(|it| !it.content.is_by_authority()) {
-                return Ok(true);
+    /// The last commit that a member may have made or asked for. It looks at one block's worth.
+    pub fn last_members_commit(&self) -> Result<u64, ReadError> {
+        let earliest = self.stream.size().saturating_sub(BLOCK_SLOTS + 1);
+        let is_members = |it: &Entry| {
+            !it.content.is_by_authority()
+                || matches!(it.content, Content::Certify { .. } | Content::CertifyAtHome { .. })
+        };
+        for position in (earliest + 1..self.stream.size()).rev() {
+            if self.slot(position)?.entry().is_none_or(is_members) {
+                return Ok(position);
             }
         }
-        Ok(end < self.stream.size())
+        Ok(earliest)
     }
 
     /// The commits from `start` on that are dated in `period`.

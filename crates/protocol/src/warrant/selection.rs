@@ -1,5 +1,6 @@
 //! Finds the entries that make up a warrant.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -98,10 +99,15 @@ impl Warrants {
         })
     }
 
-    /// Those who were owners before `end`, the latest first.
-    fn owners_before(&self, end: u64) -> Vec<PublicKey> {
-        let all = BTreeMap::from_iter(self.owners().map(|(user, source)| (source.0, user)));
-        all.range(..end).rev().map(|(_, user)| *user).collect()
+    /// Everyone who has been an owner and since where, in the order in which an heir cites their going.
+    /// That is the latest first, unless a line through them all is too long to send.
+    fn owners_to_cite(&self) -> Vec<(u64, PublicKey)> {
+        let mut owners = Vec::from_iter(self.owners().map(|(user, source)| (source.0, user)));
+        owners.sort_unstable();
+        if owners.len() <= HEIR_PREDECESSORS_MAX {
+            owners.reverse();
+        }
+        owners
     }
 
     /// Whether `entry` would make a circle's line of owners too long to send with each purge.
@@ -119,16 +125,28 @@ impl Warrants {
     /// Whether a member who became this circle's heir at `position` has a warrant that can be sent.
     /// `wide` is of the group-wide stream. The fold has seen to it that they were let in.
     pub fn allows_heir(&self, due: Due, position: u64, wide: &Self) -> bool {
-        let owners = self.owners_before(position);
-        let is_gone = |owner: &PublicKey| {
-            self.grounds.get(&Right::Gone(*owner)).is_some_and(|at| *at < position)
-                || wide.grounds.contains_key(&Right::Gone(*owner))
-        };
-        !due.for_heirs || owners.len() <= HEIR_PREDECESSORS_MAX && owners.iter().any(is_gone)
+        !due.for_heirs
+            || self.owners().count() <= HEIR_PREDECESSORS_MAX && self.first_vacancy(wide) < position
+    }
+
+    /// Whether every heir that this circle has had has a warrant. Data format 4 allows any number.
+    pub fn warrants_its_heirs(&self, due: Due, wide: &Self) -> bool {
+        !due.for_heirs || self.successions().min().is_none_or(|at| self.first_vacancy(wide) < at)
+    }
+
+    /// The position after which an owner's going can be shown, or the highest.
+    fn first_vacancy(&self, wide: &Self) -> u64 {
+        let vacancies = self.owners().filter_map(|(owner, (title, _))| {
+            match wide.grounds.contains_key(&Right::Gone(owner)) {
+                true => Some(*title),
+                false => self.grounds.get(&Right::Gone(owner)).map(|gone| *gone.max(title)),
+            }
+        });
+        vacancies.min().unwrap_or(u64::MAX)
     }
 
     /// Where each owner whom no owner had made one began.
-    pub fn successions(&self) -> impl Iterator<Item = u64> {
+    fn successions(&self) -> impl Iterator<Item = u64> {
         let titles = self.owners().map(|(_, source)| source);
         titles.filter(|(at, it)| *at > 0 && self.title(it.author, *at).is_none()).map(|it| it.0)
     }
@@ -160,6 +178,7 @@ impl Due {
         let (mut shown, mut goings) = (BTreeMap::new(), BTreeSet::new());
         let mut wanted = Vec::from_iter(rights.iter().map(|right| (*right, end)));
         let before = |right, end| Ok(own.first(right)?.filter(|source: &Source| source.0 < end));
+        let owners = LazyCell::new(|| own.index().owners_to_cite());
         while let Some((right, end)) = wanted.pop() {
             if let Right::Eraser(user) = right {
                 // The earlier of the two lies before every use, if the stream began guarded.
@@ -187,7 +206,7 @@ impl Due {
                 let is_invited = before(Right::Invited(user), position)?.is_some();
                 let admission = if is_invited { Right::Invited(user) } else { Right::Joined(user) };
                 wanted.push((admission, position));
-                for owner in own.index().owners_before(position) {
+                for &(_, owner) in owners.iter().filter(|(since, _)| *since < position) {
                     let going = Right::Gone(owner);
                     if before(going, position)?.is_some() {
                         wanted.push((going, position));

@@ -199,6 +199,45 @@ fn no_copy_is_kept_with_an_heir_whose_predecessor_is_still_in_the_group() {
     }
 }
 
+/// Release 0.5.0 named heirs without end.
+#[test]
+fn a_circle_that_has_had_hundreds_of_heirs_is_taken_and_the_last_has_a_short_warrant() {
+    use guildhall_protocol::{Due, Entry, Right, SecretKey, Warrants};
+
+    let (mut source, mut target, [stream, circle]) = copied();
+    let (group, deadline, mut owner) = (source.group(), source.time + 100, key(GUEST));
+    let signed = |who: &SecretKey, stream, content| {
+        let entry = Entry::sign_in(FORMAT_VERSION, who, group, stream, [0; 16], deadline, content);
+        Addressed { stream, entry }
+    };
+    let mut heirs = Vec::new();
+    for number in 0..300_u16 {
+        let mut seed = [0xee; 32];
+        seed[..2].copy_from_slice(&number.to_le_bytes());
+        let heir = SecretKey::from_seed(seed);
+        let user = heir.public();
+        for id in [stream, circle] {
+            let join = Content::join(group, id, &key(INVITE), user, <_>::default());
+            assert!(source.push(signed(&heir, id, join)));
+        }
+        heirs.push(heir);
+    }
+    for heir in heirs {
+        let user = heir.public();
+        assert!(source.push(signed(&owner, circle, Content::Leave)));
+        assert!(source.commit(circle, TENURE, Content::PassOwnership { user, record: None }));
+        owner = heir;
+    }
+    assert!(target.takes(source.parts(), source.ready()));
+    assert!(activate(&mut source, &mut target));
+
+    let [own, wide] =
+        [circle, stream].map(|id| Warrants::among(source.slots(id).iter().filter_map(Slot::entry)));
+    let rights = [Right::Moderator(owner.public())];
+    let Ok(warrant) = Due::in_tail(group, circle).select((&own, &wide), &rights, u64::MAX);
+    assert_eq!(warrant.len(), 5);
+}
+
 #[test]
 fn a_copy_is_ready_only_if_its_streams_agree_with_each_other_and_with_the_chain() {
     type Change = fn(&mut Source, [StreamId; 2]) -> bool;

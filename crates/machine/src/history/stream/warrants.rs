@@ -53,7 +53,7 @@ impl Stream {
 
     /// Whether that is so of every heir that it has had.
     pub(crate) fn warrants_its_heirs(&self, wide: &Self) -> bool {
-        self.warrants.successions().all(|position| self.allows_heir(position, wide))
+        self.warrants.warrants_its_heirs(self.shared_warrants(), &wide.warrants)
     }
 }
 

@@ -1,9 +1,12 @@
 //! A copy with commits that no other has is neither passed over nor erased, and keeps no purged text.
 
 use guildhall_client::Error;
+use guildhall_host::Route;
 use guildhall_protocol::*;
+use guildhall_server::peers::{PeerFrame, PeerRequest, TenureId};
 
 use crate::harness::*;
+use crate::one_history::rival_branches::show;
 use crate::saved::standbys::Guarded;
 use crate::stage::*;
 
@@ -129,5 +132,137 @@ fn a_rescue_that_has_lost_nothing_leaves_the_old_server_no_copy() {
         it.scene.first.start_all().await;
         sleep(seconds(90)).await;
         assert!(!holds(&it.scene.first, "IN BOTH"));
+    });
+}
+
+/// The server goes on from a backup that lacks the standby's naming and a message, outgrows the
+/// standby's copy, and is stopped. Returns the standby, a home, and a position that both copies have.
+async fn fork_before_the_naming(scene: &Scene) -> (Site, Site, u64) {
+    let (standby, home) = (scene.site("standby").await, scene.home("home").await);
+    let (member, regretted) = (scene.member().await, scene.say("REGRETTED").await);
+    scene.join(&scene.resident(&home).await).await;
+    let keeper = Keeper::new(&scene.world, "kept", &scene.first);
+    keeper.back_up().await.unwrap();
+    scene.owner.set_standby(Some(&standby.hint())).await.unwrap();
+    scene.say("AFTER THE BACKUP").await;
+    sleep(seconds(5)).await;
+    standby.crash_all();
+    home.crash_all();
+    keeper.restore(&scene.first, &[0]).await;
+    scene.first.server(0).reopen(true).await.unwrap();
+    for _ in 0..3 {
+        member.group.send_text(scene.stream, "new").await.unwrap();
+    }
+    standby.start_all().await;
+    home.start_all().await;
+    show(scene, &scene.first, scene.owner.chain().unwrap().part(0, None)).await;
+    (standby, home, regretted)
+}
+
+#[test]
+fn no_reopening_passes_over_a_standby_on_another_branch_although_its_copy_is_shorter() {
+    run(async {
+        let (scene, problem) = (Scene::new(Policy::Full).await, Problem::OlderCopy);
+        let _sites = fork_before_the_naming(&scene).await;
+        let refusal = Err(Error::Declined { server: scene.first.key(), problem });
+        assert_eq!(scene.owner.reopen(None).await, refusal);
+        scene.owner.rescue(None).await.unwrap();
+        let texts = texts(&history(&scene.owner, scene.stream).await);
+        assert_eq!(texts.last().unwrap(), "AFTER THE BACKUP");
+    });
+}
+
+#[test]
+fn a_standby_whose_branch_is_overruled_keeps_its_copy_follows_purges_and_can_be_named_again() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (standby, _home, regretted) = fork_before_the_naming(&scene).await;
+        scene.owner.reopen(Some(&scene.first.hint())).await.unwrap();
+        scene.owner.retract(scene.stream, regretted).await.unwrap();
+        show(&scene, &standby, scene.owner.chain().unwrap().part(0, None)).await;
+        scene.owner.set_standby(Some(&standby.hint())).await.unwrap();
+        sleep(seconds(120)).await;
+        assert!(holds(&standby, "AFTER THE BACKUP"));
+        assert!(!holds(&standby, "REGRETTED"));
+        scene.first.crash_all();
+        standby.crash_all();
+        standby.start_all().await;
+        scene.owner.rescue(None).await.unwrap();
+        assert_eq!(texts(&history(&scene.owner, scene.stream).await).last().unwrap(), "new");
+    });
+}
+
+#[test]
+fn a_replaced_key_that_only_the_standby_has_is_neither_passed_over_nor_erased() {
+    run(async {
+        let Guarded { scene, standby, .. } = &Guarded::new().await;
+        let member = scene.member().await.group;
+        let keeper = Keeper::new(&scene.world, "kept", &scene.first);
+        keeper.back_up().await.unwrap();
+        let keys = member.client().keyring().with_recovery([1; 16]).unwrap();
+        let client = member.client().with_keys(keys.replacement(0).unwrap());
+        client.restore(member.state()).announce_keys().await.unwrap();
+        sleep(seconds(5)).await;
+        keeper.restore(&scene.first, &[0]).await;
+        let refusal = Error::Declined { server: scene.first.key(), problem: Problem::OlderCopy };
+        assert_eq!(scene.owner.reopen(None).await, Err(refusal));
+        scene.owner.reopen(Some(&scene.first.hint())).await.unwrap();
+        sleep(seconds(90)).await;
+        assert_eq!(standby.status(0).superseded_groups, [scene.owner.id()]);
+    });
+}
+
+#[test]
+fn no_refused_order_shows_whether_a_former_standby_keeps_a_copy() {
+    for is_kept in [false, true] {
+        run(async {
+            let Guarded { scene, standby, member, .. } = &Guarded::new().await;
+            let keeper = Keeper::new(&scene.world, "kept", &scene.first);
+            keeper.back_up().await.unwrap();
+            if is_kept {
+                member.group.create_circle("hidden", Policy::Full).await.unwrap();
+            }
+            sleep(seconds(5)).await;
+            keeper.restore(&scene.first, &[0]).await;
+            let stale = scene.owner.chain().unwrap().loss_order(standby.key());
+            scene.owner.reopen(None).await.unwrap();
+            sleep(seconds(90)).await;
+            assert_eq!(standby.status(0).superseded_groups.len(), usize::from(is_kept));
+            let chain = scene.owner.chain().unwrap();
+            let ask = async |order| {
+                let (chain, choice) = (chain.part(0, None), CopyChoice::Named);
+                let request = Request::Reopen { chain, order, cosignature: None, choice };
+                scene.wire(None).call((standby, 0), &request).await
+            };
+            for signer in ["stranger", "owner"].map(key_of) {
+                let answer = ask(signer.sign(chain.loss_order(standby.key()))).await;
+                assert_eq!(answer, Frame::Problem(Problem::NotAllowed));
+                let answer = ask(signer.sign(stale.clone())).await;
+                assert!(matches!(answer, Frame::Chain(it) if it.records == chain.records()));
+            }
+        });
+    }
+}
+
+#[test]
+fn no_refusal_shows_a_former_server_how_a_circle_has_grown() {
+    run(async {
+        let it = Guarded::new().await;
+        let (scene, owner, mut heads) = (&it.scene, &it.scene.owner, Vec::new());
+        let circles = [scene.circle(&[]).await, scene.circle(&[]).await];
+        for circle in circles {
+            heads.push(owner.send_text(circle, "early").await.unwrap().header().head());
+        }
+        sleep(seconds(2)).await;
+        let tenure = TenureId { group: owner.id(), number: it.rescue().await.number };
+        for (head, count) in heads.into_iter().zip([1, 700]) {
+            let last = scene.repeat(head.stream, "later", count).await;
+            owner.retract(head.stream, last).await.unwrap();
+            let request =
+                PeerRequest::PurgedIn { tenure, heads: vec![head; 256], period: 0..=Time::MAX };
+            let wire = scene.wire(Some(scene.first.key()));
+            let answer = wire.raw((&it.standby, 0), Route::Server, request.to_bytes()).await;
+            assert_ne!(answer, PeerFrame::No.to_bytes());
+        }
     });
 }

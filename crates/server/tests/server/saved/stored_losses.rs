@@ -6,6 +6,7 @@ use guildhall_protocol::*;
 use guildhall_server::Reopening;
 
 use crate::harness::*;
+use crate::one_history::rival_branches::show;
 use crate::saved::standbys::Guarded;
 use crate::stage::*;
 
@@ -135,5 +136,34 @@ fn one_backup_that_is_restored_again_and_again_with_no_witness_shares_no_positio
             device.snapshot().await.unwrap();
             assert_eq!(device.lost().len(), lost);
         }
+    });
+}
+
+#[test]
+fn a_group_with_a_witness_waits_for_its_operator_if_an_earlier_reopening_outranks_the_last() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (home, before) = (scene.home("home").await, scene.owner.state());
+        scene.join(&scene.resident(&home).await).await;
+        scene.first.settle().await;
+        let (backup, mut earlier) = (vec![scene.first.back_up().remove(2); 3], None);
+        home.crash_all();
+        let outranking = loop {
+            scene.first.restore(&backup).await;
+            scene.first.server(0).reopen(true).await.unwrap();
+            let chain = scene.owner.client().restore(before.clone()).locate().await.unwrap();
+            let loss = chain.current().loss;
+            if let Some(higher) = earlier.replace(chain).filter(|it| it.current().loss > loss) {
+                break higher;
+            }
+        };
+        show(&scene, &scene.first, outranking.part(0, None)).await;
+        sleep(seconds(30)).await;
+        let outcomes = scene.first.server(0).reopen(false).await.unwrap();
+        assert_eq!(outcomes, [(scene.owner.id(), Reopening::Objections)]);
+        assert_eq!(scene.first.status(0).held_groups, 1);
+        let outcomes = scene.first.server(0).reopen(true).await.unwrap();
+        assert!(matches!(outcomes[..], [(_, Reopening::Reopened { .. })]), "{outcomes:?}");
+        assert!(scene.owner.locate().await.unwrap().current().loss > outranking.current().loss);
     });
 }
