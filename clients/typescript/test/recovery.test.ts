@@ -2,7 +2,8 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Client, type Group, Keyring, Phrase, parseHint, SecretKey } from "../src/index.js";
+import { Client, type Group, Keyring, Phrase, parseHint, SecretKey, type Transport } from "../src/index.js";
+import { knownBug } from "./known.js";
 import { pinned as transport } from "./resident.js";
 import { cluster } from "./running.js";
 
@@ -106,4 +107,62 @@ test("a group that is over its rate of certificates is not taken for told", { ti
     ({ client, groups } = await client.replacement(groups));
     assert.equal((await client.announceKeys(groups)).groups.size, number > 16 ? 1 : 0);
   }
+});
+
+/** A user with a home and a group. Their client has no address for the servers in `uncallable`, and no answer from `silent`. */
+async function listed(name: string) {
+  const [key, home, silent, uncallable] = [Keyring.generate(), parseHint(cluster.hearth), new Set(), new Set()];
+  const faulty: Transport = {
+    addresses: (server) => (uncallable.has(server.server) ? [] : transport.addresses(server)),
+    async *call(call) {
+      if (silent.has(call.server)) throw new Error("no network");
+      yield* transport.call(call);
+    },
+  };
+  const client = new Client({ key, transport: faulty, home });
+  await client.register(name);
+  const { group, session } = await client.join(await cluster.found(name));
+  session.close();
+  await client.deposit(name, [group]);
+  return { key, home, silent, uncallable, client, group };
+}
+
+test("a group that answers only the announcement may have had that key", { timeout: 120_000 }, async (context) => {
+  const { key, client, group } = await listed("late");
+  await client.withKeys(key.replacement(0)).restore(group.save()).announceKeys();
+  const silence = context.mock.method(Object.getPrototypeOf(group), "laterKey", () =>
+    Promise.reject(new Error("silent")),
+  );
+  const next = await client.replacement([group]);
+  silence.mock.restore();
+  assert.match(String((await next.client.announceKeys(next.groups)).home), /silent/);
+});
+
+test("a replacement that nobody answers gives no new key", { timeout: 120_000 }, async () => {
+  const { home, silent, client } = await listed("offline");
+  silent.add(home.server);
+  await assert.rejects(client.replacement([]), { name: "Unreachable" });
+});
+
+test("the user's word drops no home that the transport cannot call", { timeout: 120_000 }, async () => {
+  const [{ key, home, uncallable, client }, other] = [await listed("uncalled"), parseHint(cluster.ember)];
+  const laptop = new Client({ key, transport, home: other, formerHomes: [home] });
+  await laptop.register("uncalled");
+  await laptop.deposit("uncalled", []);
+  await laptop.tellFormerHomes();
+  uncallable.add(other.server);
+  const first = await client.replacementOfAll([]);
+  assert.equal((await first.client.announceKeys(first.groups)).home, null);
+  const second = await first.client.replacement([]);
+  assert.notEqual((await second.client.announceKeys(second.groups)).home, null);
+});
+
+knownBug("K1118: the new vault passes for whole")("a lost account is opened again", { timeout: 120_000 }, async () => {
+  const { key, home, client } = await listed("reopened");
+  await client.unregister("reopened");
+  const laptop = new Client({ key, transport, home });
+  await laptop.register("reopened");
+  await laptop.deposit("reopened", []);
+  const next = await laptop.replacement([]);
+  assert.ok((await next.client.announceKeys(next.groups)).home, "K1118: the new vault passes for whole");
 });

@@ -9,7 +9,7 @@ use guildhall_host::{Clock, Host, Net, Random};
 use guildhall_link::Link;
 use guildhall_protocol::verify::{AuthorCheck, CheckAll};
 use guildhall_protocol::{
-    Addressed, Card, Charter, Hint, Keyring, Profile, PublicKey, SecretKey, Signed,
+    Addressed, Card, Charter, GroupId, Hint, Keyring, Profile, PublicKey, SecretKey, Signed,
 };
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::{Sleep, sleep};
@@ -119,6 +119,8 @@ pub(crate) struct Replacing {
     pub is_all_listed: bool,
     /// Why the stolen device may have the very same key.
     pub doubt: Option<Error>,
+    /// The groups that did not say which key they had.
+    pub silent: Vec<(GroupId, Error)>,
 }
 
 /// The charters of foundings that did not finish, by server, name and whether history is full.

@@ -1,8 +1,10 @@
 //! A profile's keys: `user.key`, the first, and `keys.json`, which has the rest if there is a recovery key.
 
+use std::collections::BTreeSet;
+
 use guildhall_client::Error;
 use guildhall_host::{Random, SystemRandom};
-use guildhall_protocol::{Hint, Keyring, Phrase};
+use guildhall_protocol::{GroupId, Hint, Keyring, Phrase};
 use serde::{Deserialize, Serialize};
 
 use crate::failure::{Failure, Outcome};
@@ -26,8 +28,11 @@ pub struct Reach {
     pub former_homes: Vec<Hint>,
     /// The profile was restored with no home, so it has only the groups that were opened since.
     pub may_lack_groups: bool,
-    /// The last replacement has not shown that it knew of every group.
+    /// The last replacement has not shown that its key was new to every group.
     pub is_unfinished: bool,
+    /// Groups that the user has had this profile forget. Their homes still list them.
+    #[serde(default)]
+    pub forgotten: BTreeSet<GroupId>,
 }
 
 impl SavedKeys {
@@ -102,6 +107,11 @@ impl Store {
             Ok(keys)
         };
         self.update_keys(changed).map(drop)
+    }
+
+    /// Whether the profile has keys that can be replaced.
+    pub fn has_recovery_key(&self) -> Outcome<bool> {
+        Ok(self.keys()?.is_some_and(|keys| keys.keyring.recovery().is_some()))
     }
 
     /// Changes the profile's home, and keeps the one that it had as a former one.

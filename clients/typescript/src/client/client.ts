@@ -187,6 +187,7 @@ export class Client {
   /**
    * A client with the next signing key, with `groups` and any others that the user's homes list. It takes a keyring that
    * is `unlocked`. Nothing changes until that client makes a request: store its keyring, and then have it `announceKeys`.
+   * It throws if no home and no group answers: another device would later choose the same key.
    */
   replacement(groups: readonly Group[]): Promise<Recovered> {
     return this.nextClient(groups, false);

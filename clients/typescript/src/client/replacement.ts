@@ -5,13 +5,16 @@ import type { Phrase } from "../rules/phrase.js";
 import type { Note } from "../wire/keys.js";
 import type { Hash, Key } from "../wire/state.js";
 import type { User } from "./directory.js";
+import { Blocked, OverQuota } from "./errors.js";
 import type { Group } from "./group.js";
-import { SPARE_STEP_MS } from "./keys.js";
 import { deposit, groupsOf, type Home, type Lists, noteOf, noteOfHome, relist, type Survey, survey } from "./vault.js";
 
 /** What `announceKeys` could not do. A key is replaced everywhere only if it is empty. */
 export interface Untold {
-  /** Why a home lacks the certificate, or why the user may have further groups. A replacement must then be made again. */
+  /**
+   * Why a home lacks the certificate, why the user may have further groups, or why a group may have had this very key
+   * before. A replacement must then be made again.
+   */
   readonly home: unknown;
   /** In these an earlier key may still work. The announcement can be repeated. */
   readonly groups: ReadonlyMap<Hash, unknown>;
@@ -23,6 +26,8 @@ export interface Replacing {
   readonly isAllListed: boolean;
   /** Why the stolen device may have the very same key. */
   readonly doubt: unknown;
+  /** The groups that did not say which key they had. */
+  readonly silent: ReadonlyMap<Hash, unknown>;
 }
 
 interface Next extends Replacing {
@@ -45,11 +50,24 @@ export async function nextKey(user: User, given: readonly Group[], isAllListed: 
     Math.max(found.latest?.keys.number ?? 0, key.keys.number),
   ];
   // The stolen device may have a key of which neither this one nor a home has heard.
-  const ask = async (group: Group) => [(await group.laterKey(isAllListed ? user.timeLimitMs : SPARE_STEP_MS)) ?? 0];
-  const told = (await each(groups, (group) => ask(group).catch(() => []))).flat();
+  const silent = new Map<Hash, unknown>();
+  const ask = async (group: Group) => {
+    try {
+      return [(await group.laterKey(user.timeLimitMs)) ?? 0];
+    } catch (error) {
+      // Only a key that is news counts against a quota.
+      if (error instanceof OverQuota) return [0];
+      if (!(error instanceof Blocked && error.block.what === "DeletedGroup")) silent.set(group.id, error);
+      return [];
+    }
+  };
+  const told = (await each(groups, ask)).flat();
   const keyring = key.replacement(Math.max(known, ...told.filter((number) => number - known <= NUMBERS_BELIEVED)));
   const isBlind = told.length === 0 && !found.latest;
-  return { keyring, groups, notes: found.notes, isAllListed, doubt: doubtOf(user, found, isAllListed && !isBlind) };
+  const failures = [...found.homes.map(({ error }) => error), ...silent.values()];
+  if (isBlind && failures.length > 0) throw failures[0];
+  const doubt = doubtOf(user, found, isAllListed && !isBlind);
+  return { keyring, groups, notes: found.notes, isAllListed, doubt, silent };
 }
 
 /** Why the vaults may not show all the user's groups, or their latest key. */
@@ -73,7 +91,9 @@ export async function announce(user: User, groups: readonly Group[], replacing: 
     return doubtOf(user, found, replacing.isAllListed) ?? error ?? replacing.doubt;
   };
   const [home] = await Promise.all([atHomes().catch((error: unknown) => error), each(groups, tell)]);
-  return { home, groups: untold };
+  // A group admits a key that it has long had just as it does a new one.
+  const late = [...(replacing?.silent ?? [])].find(([id]) => !untold.has(id));
+  return { home: home ?? late?.[1] ?? null, groups: untold };
 }
 
 /**
@@ -87,7 +107,9 @@ async function relistAll(
   groups: readonly Group[],
   isAllListed: boolean,
 ): Promise<void> {
-  const homes = found.homes.flatMap(({ hint, held }) => (hint && (held || !isAllListed) ? [noteOfHome(hint)] : []));
+  // The user gives up only a home that was called, and a page can call none but its own.
+  const kept = found.homes.filter(({ link, held }) => held || !isAllListed || link.addresses.length === 0);
+  const homes = kept.flatMap(({ hint }) => (hint ? [noteOfHome(hint)] : []));
   const relistAt = async ({ link, held }: Home) => {
     if (!held) return;
     const added = link.server === user.home?.server ? [...found.notes, ...groups.map(noteOf)] : [];

@@ -4,8 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use guildhall_protocol::{GroupId, Hint, KeyError, Note, Phrase, PublicKey, Refusal};
-use tokio::time::timeout;
+use guildhall_protocol::{Blocked, GroupId, Hint, KeyError, Note, Phrase, PublicKey, Refusal};
 
 use super::vaults::{Held, Survey};
 use crate::client::Replacing;
@@ -19,8 +18,8 @@ const NUMBERS_BELIEVED: u32 = 1024;
 /// What [`Client::announce_keys`] could not do. A key is replaced everywhere only if it is empty.
 #[derive(Debug, Default, PartialEq)]
 pub struct Untold {
-    /// Why a home lacks the certificate, or why the user may have further groups. A replacement must
-    /// then be made again. A home that has the certificate keeps trying the groups that it knows.
+    /// Why a home lacks the certificate, why the user may have further groups, or why a group may have had this
+    /// very key before. A replacement must then be made again. A home that has the certificate keeps trying the groups that it knows.
     pub home: Option<Error>,
     /// In these an earlier key may still work. The announcement can be repeated.
     pub groups: Vec<(GroupId, Error)>,
@@ -30,6 +29,7 @@ impl Client {
     /// A client with the next signing key, with `groups` and any others that the user's homes list. It takes
     /// the [phrase](guildhall_protocol::Keyring::unlocked). Nothing changes until that client makes a request: store its
     /// keyring, and then have it [announce](Self::announce_keys) that. Its groups take over the stores and outboxes.
+    /// It fails if no home and no group answers: another device would later choose the same key.
     pub async fn replacement(&self, groups: &[Group]) -> Result<Recovered, Error> {
         self.next_client(groups, false).await
     }
@@ -41,25 +41,29 @@ impl Client {
     }
 
     async fn next_client(&self, groups: &[Group], is_all_listed: bool) -> Result<Recovered, Error> {
-        let (keyring, options) = (self.keyring(), self.options());
+        let keyring = self.keyring();
         let phrase = keyring.phrase().ok_or(KeyError::NeedsPhrase)?;
         // A key must be replaced even while the home is down.
         let survey = self.survey(phrase, false).await;
         let Recovered { groups: all, .. } = self.clone().with_groups(groups, survey.notes());
         // The stolen device may have a key of which neither this one nor a home has heard.
-        let limit = if is_all_listed { options.time_limit } else { options.outage_limit };
-        let number = async |group: &Group| match timeout(limit, group.present_key()).await {
-            Ok(Err(Error::Refused(Refusal::WrongKey(number)))) => Some(number),
-            Ok(Ok(_)) => Some(0),
-            _ => None,
-        };
         let known = survey.latest().map_or(0, |it| it.keys().number).max(keyring.keys().number);
-        let told = Vec::from_iter(each(&all, number).await.into_iter().flatten());
+        let (mut told, mut silent) = (Vec::new(), Vec::new());
+        for (group, number) in all.iter().zip(each(&all, later_number).await) {
+            match number {
+                Ok(number) => told.extend(number),
+                Err(error) => silent.push((group.id(), error)),
+            }
+        }
         let is_blind = told.is_empty() && survey.latest().is_none();
+        let by_home = survey.homes.iter().find_map(|home| home.held.as_ref().err());
+        if is_blind && let Some(error) = by_home.or(silent.first().map(|(_, error)| error)) {
+            return Err(error.clone());
+        }
         let doubt = self.doubt(&survey, is_all_listed && !is_blind);
         let believed = told.into_iter().filter(|it| it.saturating_sub(known) <= NUMBERS_BELIEVED);
         let next = self.with_keys(keyring.replacement(believed.fold(known, u32::max))?);
-        next.replacing().get_or_init(|| Replacing { is_all_listed, doubt });
+        next.replacing().get_or_init(|| Replacing { is_all_listed, doubt, silent });
         let next = next.with_groups(&all, survey.notes());
         groups.iter().zip(&next.groups).for_each(|(old, new)| old.hand_on(new));
         Ok(next)
@@ -101,7 +105,10 @@ impl Client {
         };
         let ((home, others), mut untold) = futures::join!(at_homes, tell(groups, true));
         untold.extend(others);
-        Untold { home: home.or(replacing.doubt.clone()), groups: untold }
+        // A group admits a key that it has long had just as it does a new one.
+        let is_told = |id: &GroupId| untold.iter().all(|(other, _)| other != id);
+        let late = replacing.silent.iter().find(|(id, _)| is_told(id)).map(|(_, it)| it.clone());
+        Untold { home: home.or(replacing.doubt.clone()).or(late), groups: untold }
     }
 
     /// Leaves one note of each thing in each vault, under the new key. Another home than the client's
@@ -115,14 +122,19 @@ impl Client {
     ) -> Result<(), Error> {
         let relist = async |(hint, held): (&Hint, &Held)| {
             let mut all = held.notes.clone();
-            if self.profile().home == Some(hint.server) {
+            let is_own = self.profile().home == Some(hint.server);
+            if is_own {
                 all.extend(survey.notes().into_iter().chain(groups.iter().map(Group::note)));
             }
             all.retain(|note| !is_all_listed || !matches!(note, Note::Home(_)));
             let homes = survey.homes.iter().filter(|it| !is_all_listed || it.held.is_ok());
             all.extend(homes.map(|it| Note::Home(it.hint.clone())));
             let gap = held.vault.gap.filter(|_| !is_all_listed);
-            self.relist(phrase, (hint, &held.vault), condensed(all, hint.server), gap).await
+            match self.relist(phrase, (hint, &held.vault), condensed(all, hint.server), gap).await {
+                // It has taken the certificate and shown its list, and no device can add to that.
+                Err(Error::Blocked { .. }) if !is_own => Ok(()),
+                relisted => relisted,
+            }
         };
         join_all(survey.held().map(relist)).await.into_iter().collect()
     }
@@ -148,6 +160,17 @@ fn condensed(notes: Vec<Note>, own: PublicKey) -> (Vec<Note>, Vec<GroupId>) {
     }
     let groups = ids.iter().map(|id| Note::Group { id: *id, hints: ways[id].clone() });
     (handle.into_iter().chain(homes.into_values().map(Note::Home)).chain(groups).collect(), ids)
+}
+
+/// The number of the user's key in `group` if that is later than the client's, and else 0. A deleted group has none.
+async fn later_number(group: &Group) -> Result<Option<u32>, Error> {
+    match group.present_key().await {
+        Err(Error::Refused(Refusal::WrongKey(number))) => Ok(Some(number)),
+        // Only a key that is news counts against a quota.
+        Ok(_) | Err(Error::OverQuota { .. }) => Ok(Some(0)),
+        Err(Error::Blocked { block, .. }) if block.what == Blocked::DeletedGroup => Ok(None),
+        Err(error) => Err(error),
+    }
 }
 
 /// Those of `groups` that have not taken their client's keys.

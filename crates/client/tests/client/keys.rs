@@ -362,3 +362,19 @@ fn a_replaced_key_joins_no_group_at_a_server_that_has_never_heard_of_its_user() 
         );
     });
 }
+
+#[test]
+fn a_group_that_answers_only_the_announcement_may_have_had_that_key() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let group = world.victim(eve()).await;
+        world.under(eve().replacement(0).unwrap()).announce_keys().await.unwrap();
+        world.each_replica(&world.first, |node| node.pause());
+        let next = group.client().replacement(std::slice::from_ref(&group)).await.unwrap();
+        world.each_replica(&world.first, |node| node.resume());
+        sleep(HOUR / 60).await;
+        let untold = next.client.announce_keys(&next.groups).await;
+        assert!(untold.home.is_some(), "K1121: the stolen key passes for a new one");
+        assert_eq!(replace(&next.groups[0]).await.1, Untold::default());
+    });
+}

@@ -177,11 +177,12 @@ fn what_waits_when_a_key_is_replaced_goes_once_the_new_key_is_announced() {
         let world = &device.world;
         let client = world.homeless().client.with_keys(Keyring::generate([1; 16]));
         let group = client.join(&world.link, &View::default()).await.unwrap().group().clone();
+        let answering = client.found(&world.second, "Other", Policy::Full).await.unwrap();
         world.each_replica(&world.first, Node::pause);
         // It needs a snapshot, so nothing is signed with the old key.
         group.outbox().add_text("waiting", StreamId([6; 32]), "unplaced").await.unwrap();
         group.outbox().add_text("greeting", world.stream, "hello").await.unwrap();
-        let next = client.replacement(&[group]).await.unwrap();
+        let next = client.replacement(&[group, answering]).await.unwrap();
         world.each_replica(&world.first, Node::resume);
         next.client.announce_keys(&next.groups).await;
         sleep(HOUR / 12).await;

@@ -163,6 +163,9 @@ impl GroupCommand {
                     }
                 };
                 joins.forget(id);
+                if account.store.has_recovery_key()? {
+                    account.store.update_reach(|reach| _ = reach.forgotten.insert(id))?;
+                }
                 output.done(json!({ "group": id }), format_args!("Forgot {id}"));
                 Ok(())
             }

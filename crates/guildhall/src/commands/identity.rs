@@ -9,7 +9,7 @@ use guildhall_protocol::verify::VerifiedSnapshot;
 use guildhall_protocol::{Blocked, GroupId, Hint, Problem, Time};
 use serde_json::json;
 
-use super::keys::KeyCommand;
+use super::keys::{KeyCommand, tell_former_homes};
 use super::{saved, values};
 use crate::account::Account;
 use crate::failure::{Failure, Kind, Outcome};
@@ -86,6 +86,10 @@ impl IdentityCommand {
             Self::Unregister => {
                 account.hold_home(Hold::Change)?;
                 let home = account.store.home()?.ok_or(Error::NoHome)?;
+                // The vault goes too, and may be the only list of another device's groups.
+                if account.store.has_recovery_key()? {
+                    account.store.update_reach(|reach| reach.may_lack_groups = true)?;
+                }
                 account.client(None)?.unregister(&home.handle).await?;
                 settle(account, None, None).await.map_err(|it| {
                     it.next(
@@ -170,13 +174,7 @@ async fn settle(account: &mut Account, home: Option<Home>, token: Option<String>
         missed = Some(failure);
     }
     account.deposit().await;
-    for (server, error) in account.client(None)?.tell_former_homes().await {
-        account.output.warn(format_args!(
-            "your former home {server:.12} was not told: {}; so that your other devices find all \
-             your groups, run on each: guildhall key restore SERVER",
-            Failure::from(error).cause
-        ));
-    }
+    tell_former_homes(account).await?;
     match missed {
         None => {
             let (value, line) = describe_home(home);

@@ -64,9 +64,10 @@ impl KeyCommand {
             Self::Restore { home } => restore(account, home).await?,
             Self::Replace { all_listed } => replace(account, all_listed).await?,
             Self::Sync => {
-                sync(account).await?;
+                let synced = sync(account).await;
+                tell_former_homes(account).await.and(synced)?;
                 if account.keys()?.reach.is_unfinished {
-                    let cause = "your last replacement may not have known of all your groups";
+                    let cause = "your last replacement may have left an earlier key working";
                     return Err(Failure::new(Kind::PartlyDone, cause).next("guildhall key replace"));
                 }
                 "Your home and your groups have your keys.".into()
@@ -185,25 +186,49 @@ async fn replace(account: &mut Account, all_listed: bool) -> Outcome<String> {
     account.hold_home(Hold::Keep)?;
     let client = account.client(None)?;
     let saved = account.saved_groups(&client)?;
-    let Recovered { client, mut groups, .. } = match all_listed {
-        true => client.replacement_of_all(&saved).await?,
-        false => client.replacement(&saved).await?,
+    let next = match all_listed {
+        true => client.replacement_of_all(&saved).await,
+        false => client.replacement(&saved).await,
     };
-    account.store.update_reach(|reach| reach.is_unfinished = true)?;
+    let Recovered { client, mut groups, .. } = next.map_err(|error| {
+        let failure = Failure::from(error);
+        Failure { cause: format!("your key was not replaced: {}", failure.cause), ..failure }
+    })?;
+    account.store.update_reach(|reach| {
+        reach.is_unfinished = true;
+        saved.iter().for_each(|group| _ = reach.forgotten.remove(&group.id()));
+    })?;
     keep(account, client.keyring())?;
-    let (count, has_home) = (groups.len(), client.options().home.is_some());
+    let has_home = client.options().home.is_some();
     let mut untold = client.announce_keys(&groups).await;
     let doubt = untold.home.take();
+    let forgotten = account.keys()?.reach.forgotten;
+    for (id, error) in untold.groups.extract_if(.., |(id, _)| all_listed && forgotten.contains(id))
+    {
+        warn(
+            account,
+            format_args!("an earlier key may still work in forgotten group {id:.8}"),
+            error,
+        );
+        groups.retain(|group| group.id() != id);
+    }
+    let count = groups.len();
     // `key sync` could not find a group that was listed only just now.
     if doubt.is_none() && untold.groups.iter().all(|(id, _)| groups.iter().any(|it| it.id() == *id))
     {
         account.store.update_reach(|reach| {
             // The home's vault names those that still count.
             reach.former_homes.retain(|_| !has_home && !all_listed);
-            (reach.may_lack_groups, reach.is_unfinished) = (false, false);
+            // A group that was not told may have had this very key, which `key sync` cannot see.
+            (reach.may_lack_groups, reach.is_unfinished) = (false, !untold.groups.is_empty());
         })?;
     }
-    let told = report(account, &groups, untold);
+    let told = report(account, &groups, untold).map_err(|failure| {
+        failure.next(
+            "repeat `guildhall key replace` later. If a group is gone for good, run `guildhall \
+             group forget ID`, and then: guildhall key replace --all-listed",
+        )
+    });
     let saved = |group: &Group| account.store.group(group.id()).ok().flatten();
     // The user can only check a list that has what their homes do know.
     groups.retain(|group| saved(group).map_or(doubt.is_some(), |it| it.name.is_empty()));
@@ -228,7 +253,7 @@ fn in_doubt(error: Error) -> Failure {
         return failure.after_change().next(CHECK);
     }
     let cause = format!(
-        "an earlier key may still work in groups that only a present or former home of yours lists: {}",
+        "an earlier key may still work in groups that only a present or former home of yours lists, or that answered late: {}",
         failure.cause
     );
     Failure { cause, ..failure }.after_change().next(format_args!(
@@ -249,6 +274,18 @@ async fn sync(account: &mut Account) -> Outcome {
     let by_home = untold.home.take_if(|error| *error == KeyError::Outdated.into());
     let rest = report(account, &groups, untold);
     by_group.or(by_home).map_or(rest, |error| Err(error.into()))
+}
+
+/// Until a former home has the way to this one, a replacement from there misses what is listed here.
+pub async fn tell_former_homes(account: &Account) -> Outcome {
+    for (server, error) in account.client(None)?.tell_former_homes().await {
+        account.output.warn(format_args!(
+            "your former home {server:.12} was not told: {}; so that your other devices find all \
+             your groups, run `guildhall key sync` here later, or on each: guildhall key restore SERVER",
+            Failure::from(error).cause
+        ));
+    }
+    Ok(())
 }
 
 fn report(account: &mut Account, groups: &[Group], untold: Untold) -> Outcome {

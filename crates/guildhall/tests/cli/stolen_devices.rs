@@ -203,3 +203,119 @@ fn a_change_of_home_reaches_a_group_that_only_another_device_has() {
         "K1010: the group still names the former home"
     );
 }
+
+#[test]
+fn key_sync_finishes_no_replacement_whose_key_a_silent_group_may_have_had() {
+    let mut bob = Bob::new();
+    bob.laptop.ok(&format!("join {}", bob.link));
+    let phone = bob.laptop.copied(&bob.world, "phone");
+    stop_all(&mut bob.home, Signal::TERM);
+    phone.run("--direct --timeout 5s key replace", bob.phrase.as_bytes());
+    start(&mut bob.home);
+    stop_all(&mut bob.server, Signal::TERM);
+    bob.laptop.run("--timeout 5s key replace", bob.phrase.as_bytes());
+    start(&mut bob.server);
+    assert!(bob.laptop.run("key sync", b"").0 != 0, "K1121: the stolen key passes for a new one");
+    bob.laptop.with(&bob.phrase, "key replace", 0);
+    assert!(is_shut_out(&phone));
+}
+
+#[test]
+fn a_replacement_that_nobody_answers_leaves_the_device_no_new_key() {
+    let mut bob = Bob::new();
+    let phone = bob.laptop.copied(&bob.world, "phone");
+    stop_all(&mut bob.home, Signal::TERM);
+    phone.with(&bob.phrase, "--timeout 2s key replace", Kind::Unreachable as i32);
+    start(&mut bob.home);
+    bob.laptop.ok(&format!("join {}", bob.link));
+    bob.laptop.with(&bob.phrase, "key replace", 0);
+    let (_, _, errors) = phone.run(&format!("--direct join {}", bob.link), b"");
+    assert!(errors.contains("has been replaced"), "K1112: the phone has the new key: {errors}");
+}
+
+#[test]
+fn a_group_that_is_gone_holds_up_success_until_the_user_forgets_it() {
+    let mut bob = Bob::new();
+    bob.laptop.copied(&bob.world, "phone").ok(&format!("join {}", bob.link));
+    let id = bob.ada.column("group list", "group")[0].as_str().unwrap().to_owned();
+    stop_all(&mut bob.server, Signal::TERM);
+    let replace = "--timeout 5s key replace --all-listed";
+    bob.laptop.with(&bob.phrase, replace, Kind::Unreachable as i32);
+    bob.laptop.ok(&format!("group forget {id:.8}"));
+    let warning = bob.laptop.with(&bob.phrase, replace, 0);
+    assert!(warning.contains(&format!("forgotten group {id:.8}")), "{warning}");
+}
+
+#[test]
+fn a_former_home_that_has_blocked_the_user_holds_up_no_replacement() {
+    let bob = Bob::new();
+    let (phone, next) = (bob.laptop.copied(&bob.world, "phone"), bob.world.server("den", 1));
+    phone.ok(&format!("join {}", bob.link));
+    admin(&bob.world, &bob.home, "account block bob");
+    bob.laptop.ok(&format!("home change {}", next.hint));
+    (0..2).for_each(|_| drop(bob.laptop.with(&bob.phrase, "key replace", 0)));
+    assert!(is_shut_out(&phone));
+}
+
+#[test]
+fn an_account_that_one_device_closed_and_opened_again_is_not_taken_for_whole() {
+    let bob = Bob::new();
+    let phone = bob.laptop.copied(&bob.world, "phone");
+    phone.ok(&format!("join {}", bob.link));
+    bob.laptop.with(&bob.phrase, "--phrase unregister", 0);
+    bob.laptop.ok(&format!("register {} robert", bob.home.hint));
+    assert!(!bob.is_misled(&bob.laptop, &phone), "K1111: the stolen phone still writes");
+}
+
+/// Whether the laptop is misled once the phone has left a silent home, joined, and run `line`.
+fn is_misled_by_an_untold_move(line: &str) -> bool {
+    let mut bob = Bob::new();
+    let (phone, next) = (bob.laptop.copied(&bob.world, "phone"), bob.world.server("den", 1));
+    stop_all(&mut bob.home, Signal::TERM);
+    phone.ok(&format!("--timeout 5s home change {}", next.hint));
+    start(&mut bob.home);
+    phone.ok(&format!("join {}", bob.link));
+    phone.ok(line);
+    bob.is_misled(&bob.laptop, &phone)
+}
+
+#[test]
+fn key_sync_tells_a_former_home_of_a_move_that_it_missed() {
+    assert!(!is_misled_by_an_untold_move("key sync"), "K1113: the stolen phone still writes");
+}
+
+#[test]
+#[should_panic(expected = "K1113: the stolen phone still writes")]
+fn a_move_that_the_former_home_missed_hides_no_group() {
+    assert!(!is_misled_by_an_untold_move("send Guild hi"), "K1113: the stolen phone still writes");
+}
+
+#[test]
+#[should_panic(expected = "K1115: the old key is back")]
+fn a_loss_at_a_home_that_is_the_authority_brings_no_key_back() {
+    let world = World::new();
+    let mut ember = world.server("ember", 3);
+    let ((ada, link), bob, config) = (world.guild(&ember), world.user("bob"), config(&ember));
+    bob.ok(&format!("register {} bob", ember.hint));
+    bob.ok(&format!("join {link}"));
+    let (phrase, thief) = (bob.save_phrase(), bob.copied(&world, "thief"));
+    ada.ok(&format!("backup kept {config}"));
+    bob.with(&phrase, "key replace", 0);
+    destroy(&mut ember);
+    ada.ok(&format!("restore kept {config} --replica 0"));
+    start(&mut ember);
+    ada.ok(&format!("server reopen {config} --anyway"));
+    assert!(thief.run("send Guild mine", b"").0 != 0, "K1115: the old key is back");
+}
+
+#[test]
+#[should_panic(expected = "K1116: the old key has joined")]
+fn a_key_that_came_by_a_join_keeps_the_old_one_out_of_that_server() {
+    let bob = Bob::new();
+    let thief = bob.laptop.copied(&bob.world, "thief");
+    bob.laptop.with(&bob.phrase, "key replace", 0);
+    bob.laptop.ok(&format!("join {}", bob.link));
+    bob.ada.ok(&format!("group create Other --server {}", bob.server.hint));
+    let (code, ..) = thief.run(&format!("join {}", bob.ada.invite("Other")), b"");
+    assert!(code != 0, "K1116: the old key has joined");
+}
