@@ -112,10 +112,14 @@ async function relistAll(
   const homes = kept.flatMap(({ hint }) => (hint ? [noteOfHome(hint)] : []));
   const relistAt = async ({ link, held }: Home) => {
     if (!held) return;
-    const added = link.server === user.home?.server ? [...found.notes, ...groups.map(noteOf)] : [];
+    const isOwn = link.server === user.home?.server;
+    const added = isOwn ? [...found.notes, ...groups.map(noteOf)] : [];
     const notes = [...held.notes, ...added].filter(({ kind }) => !isAllListed || kind !== "Home");
     const lists = { ...condensed([...notes, ...homes], link.server), hasGap: !isAllListed && held.vault.gap !== null };
-    await relist(user, phrase, link, held.vault, lists);
+    await relist(user, phrase, link, held.vault, lists).catch((error: unknown) => {
+      // A former home that blocks has taken the certificate and shown its list, and no device can add to that.
+      if (isOwn || !(error instanceof Blocked)) throw error;
+    });
   };
   await Promise.all(found.homes.map(relistAt));
 }

@@ -378,3 +378,16 @@ fn a_group_that_answers_only_the_announcement_may_have_had_that_key() {
         assert_eq!(replace(&next.groups[0]).await.1, Untold::default());
     });
 }
+
+#[test]
+#[should_panic(expected = "K1112: both devices have the new key")]
+fn a_replacement_that_was_cut_off_before_its_announcement_leaves_no_working_key() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let group = world.victim(eve()).await;
+        let phone = group.client().replacement(&[]).await.unwrap().client;
+        assert_eq!(replace(&group).await.1, Untold::default());
+        let read = phone.restore(group.state()).snapshot().await;
+        assert!(read.is_err(), "K1112: both devices have the new key");
+    });
+}

@@ -86,11 +86,11 @@ impl IdentityCommand {
             Self::Unregister => {
                 account.hold_home(Hold::Change)?;
                 let home = account.store.home()?.ok_or(Error::NoHome)?;
-                // The vault goes too, and may be the only list of another device's groups.
+                account.client(None)?.unregister(&home.handle).await?;
+                // The vault has gone too, and may have been the only list of another device's groups.
                 if account.store.has_recovery_key()? {
                     account.store.update_reach(|reach| reach.may_lack_groups = true)?;
                 }
-                account.client(None)?.unregister(&home.handle).await?;
                 settle(account, None, None).await.map_err(|it| {
                     it.next(
                         "your account is closed; tell the other groups later: guildhall home clear",

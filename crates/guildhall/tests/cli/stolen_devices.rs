@@ -247,13 +247,13 @@ fn a_group_that_is_gone_holds_up_success_until_the_user_forgets_it() {
 }
 
 #[test]
-fn a_former_home_that_has_blocked_the_user_holds_up_no_replacement() {
+fn a_former_home_that_has_blocked_the_user_holds_up_no_replacement_of_all() {
     let bob = Bob::new();
     let (phone, next) = (bob.laptop.copied(&bob.world, "phone"), bob.world.server("den", 1));
     phone.ok(&format!("join {}", bob.link));
     admin(&bob.world, &bob.home, "account block bob");
     bob.laptop.ok(&format!("home change {}", next.hint));
-    (0..2).for_each(|_| drop(bob.laptop.with(&bob.phrase, "key replace", 0)));
+    (0..2).for_each(|_| drop(bob.laptop.with(&bob.phrase, "key replace --all-listed", 0)));
     assert!(is_shut_out(&phone));
 }
 
