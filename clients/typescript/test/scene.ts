@@ -57,7 +57,7 @@ export function signedAnswer(request: Request, tenure: 0 | 1 = 0): Frame {
       const hashes = {
         previous: ZERO,
         tree: ZERO,
-        state: ZERO,
+        state: id,
         author: authorHash(sent.entry),
         entry: entryHash(id, sent),
       };
