@@ -16,11 +16,24 @@ K6, K61, K341, K722 and K723. Two bounds limit the cure. A plain reboot needs no
 |---|---|---|
 | Where the operator's word is stored | The homes become untold. One that files the chain again is a witness again. | A list of servers that are never waited for: new state, and a home that returns would protect nothing. |
 | Who skips the 5 s | A group with a vouch, a server with no groups, and a replica whose fellows have both listened | A group that was never handed off: the reverted disks say just that. |
-| What renews the lease | Any answer. A witness with a later chain is asked for it next. | Only a vouch for the last record: every new record would stop the group until the next poll. |
+| What renews the lease | A vouch for the chain. A witness that answers without one is asked for its chain before each request. | Any answer, which I built first: see below. |
 | A replica whose poller is cut off | It asks for itself when a request finds the lease over, at most once in 5 s | All three poll: thrice the connections |
 
 My first version also kept out a home's new card, so a server whose only witness had moved during the stop waited for good. An older test caught that.
 About twenty tests had an honest server on old disks play a liar. It now has to ignore its successor's polls, and give up its witnesses.
+
+## What a second reader broke
+
+A tester, a model, ran the first version on real processes.
+
+| It showed | Cause | Now |
+|---|---|---|
+| When the link returned after a rescue, 6 of 10 writes got receipts and were lost | The rescuer's own answer renewed the lease | Only a vouch for the chain does |
+| Reverted disks forked while their witness was down | A new home of another group, which had no tick, ended the wait | Only those count that were witnesses at the start |
+| 17 of 30 groups that had been handed off forked, at 150 ms | Chains were shown one by one | 64 at once. **More groups than can be shown in the 5 s still fork.** |
+| `confirm-silence` did nothing | It went by the memory of a replica that was not waiting | It gives up all silent witnesses |
+| `standby dismiss` failed once the lease was over | It took a snapshot first | It takes none |
+| The first server to upgrade stops groups whose homes are all on 0.5.0 | They cannot talk to it | **Unchanged:** it needs `confirm-silence` |
 
 ## What stays open, and why
 

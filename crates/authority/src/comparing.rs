@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use guildhall_host::Lane;
 use guildhall_machine::{Command, Known};
 use guildhall_protocol::{
@@ -20,6 +22,8 @@ use crate::witnesses::has_governed;
 
 /// Between two comparisons of a chain on which two servers differ.
 pub const COMPARE_PERIOD: Duration = Duration::from_secs(20);
+/// Chains that a former server is shown together.
+const SHOWN_AT_ONCE: usize = 64;
 
 /// The last records of what another server says that it has filed.
 pub struct Filed {
@@ -121,9 +125,17 @@ impl Comparisons {
         let is_old = |at: Option<Instant>| at.is_some_and(|at| at.elapsed() >= COMPARE_PERIOD);
         due.retain(|(before, _)| before.is_none_or(is_old));
         due.sort_by_key(|(before, _)| *before);
-        for (before, ours) in due {
-            let knows_group = authority.reconcile(link, ours, before.is_some()).await?;
-            self.0.insert(ours.chain.last(), knows_group.then(Instant::now));
+        let is_former = due.iter().any(|(_, ours)| has_governed(&ours.chain, link.server()));
+        for batch in due.chunks(if is_former { SHOWN_AT_ONCE } else { 1 }) {
+            let mut answers = FuturesUnordered::new();
+            for (before, ours) in batch {
+                answers.push(async move {
+                    (ours.chain.last(), authority.reconcile(link, ours, before.is_some()).await)
+                });
+            }
+            while let Some((last, knows_group)) = answers.next().await {
+                self.0.insert(last, knows_group?.then(Instant::now));
+            }
         }
         Some(())
     }

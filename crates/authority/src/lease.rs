@@ -3,10 +3,12 @@
 //! That is so after a start, until one has had the chance to show a lost tick, and at any time if the
 //! group has a standby, which may have rescued it. Only a home that has filed the chain is waited for.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use guildhall_flow::UPKEEP_PERIOD;
 use guildhall_machine::{Command, Group, HomeStep};
 use guildhall_protocol::{GroupId, Hint, Problem};
 use guildhall_replica::{Answer, Shard};
@@ -28,23 +30,42 @@ impl Authority {
         hints
     }
 
+    fn all_lessors(&self) -> BTreeSet<Hint> {
+        let mut witnesses = BTreeSet::new();
+        for view in self.replica.shards.iter().map(Shard::view) {
+            witnesses.extend(view.groups.values().flat_map(|group| self.lessors(group)).cloned());
+        }
+        witnesses
+    }
+
     /// The servers of which one must answer before `group` is served. Empty if it waits for none.
     fn awaited_by<'a>(&self, group: &'a Group) -> Vec<&'a Hint> {
         let has_inquired = self.has_inquired(group.id().group);
         if !group.tenure.governs() || has_inquired && group.tenure.standby().is_none() {
             return Vec::new();
         }
+        // A server that has rescued the group answers too, but without its chain.
+        let has_vouched = |hint: &&Hint| {
+            self.answers.is_recent(hint)
+                && self.vouches.staple(&hint.server, &group.tenure.chain).is_some()
+        };
         let lessors = self.lessors(group);
-        if lessors.iter().any(|it| self.answers.is_recent(it)) { Vec::new() } else { lessors }
+        if lessors.iter().any(has_vouched) { Vec::new() } else { lessors }
     }
 
-    /// Whether groups of `shard` still wait after the start. Ticks cover the whole server, so any
-    /// group's witness will do.
-    pub(crate) fn awaits_first_witness(&self, shard: &Shard) -> bool {
-        let is_heard =
-            |it: &Arc<Group>| self.lessors(it).iter().any(|it| self.answers.is_recent(it));
-        shard.view().groups.values().any(|group| !self.awaited_by(group).is_empty())
-            && !self.replica.shards.iter().any(|it| it.view().groups.values().any(is_heard))
+    /// Returns once a witness has answered, or no group of `shard` waits for one. Ticks cover the whole
+    /// server, so any group's will do, but not one that comes after this call, which has none.
+    pub(crate) fn first_witness<'a>(&'a self, shard: &'a Shard) -> impl Future<Output = ()> + 'a {
+        let witnesses = self.all_lessors();
+        let waits = move || {
+            !witnesses.iter().any(|hint| self.answers.is_recent(hint))
+                && shard.view().groups.values().any(|group| !self.awaited_by(group).is_empty())
+        };
+        async move {
+            while waits() {
+                tokio::time::sleep(UPKEEP_PERIOD).await;
+            }
+        }
     }
 
     /// The groups that are not served because this replica has called their witnesses in vain.
@@ -60,9 +81,25 @@ impl Authority {
     /// Takes the operator's word that the silent witnesses know no better. Each is waited for again
     /// only once it has filed the chain anew.
     pub async fn confirm_silence(&self) -> Result<(), Problem> {
+        // They are asked anew, since a fellow may be waiting where this replica is not.
+        let (all, mut silent) = (self.all_lessors(), BTreeSet::new());
+        let mut answers = FuturesUnordered::new();
+        self.own_vouches.lock().clear();
+        for hint in &all {
+            answers.push(async move { (hint, self.own_vouch(hint).await) });
+        }
+        while let Some((hint, answer)) = answers.next().await {
+            silent.extend(answer.is_none().then_some(hint));
+        }
+        let is_silent = |group: &Group| {
+            let lessors = self.lessors(group);
+            group.tenure.governs()
+                && !lessors.is_empty()
+                && lessors.iter().all(|it| silent.contains(it))
+        };
         for shard in &self.replica.shards {
             let view = shard.confirmed_view().await.or(Err(Problem::Unavailable))?;
-            for group in view.groups.values().filter(|it| !self.awaited_by(it).is_empty()) {
+            for group in view.groups.values().filter(|it| is_silent(it)) {
                 let command = Command::Homes { tenure: group.id(), step: HomeStep::Silent };
                 shard.propose(&command).await.or(Err(Problem::Unavailable))?;
             }

@@ -134,13 +134,15 @@ async fn poll(
             .get()
             .filter(|_| has_answered)
             .and_then(|run| signed_tick(&authority.replica, *run));
+        let asked = Instant::now();
         let Some(tree) = authority.fetch_vouch((&hint, &link), &chains, tick, CALL_LIMIT).await
         else {
             // While a real witness has no vouch here, every joiner calls it instead. Any member
             // can name one that never answers.
             let is_former = chains.iter().any(|chain| has_governed(chain, hint.server));
             pause = if has_answered || is_former { PERIOD } else { PAUSE_MAX.min(2 * pause) };
-            sleep(pause).await;
+            // A former server listens only briefly after its start, and the call may have hung for longer.
+            sleep(if is_former { pause.saturating_sub(asked.elapsed()) } else { pause }).await;
             continue;
         };
         has_answered = true;
@@ -189,9 +191,9 @@ impl Authority {
         if !is_time_in_doubt {
             self.replica.shards.iter().for_each(|shard| shard.log.hear_witness(vouch.value.time));
         }
-        self.answers.note(hint.server);
         let vouch = (hint.clone(), vouch);
         let tree = self.vouches.keep(vouch.clone(), leaves.clone())?;
+        self.answers.note(hint.server);
         let (replica, shared) = (self.replica.clone(), tree.clone());
         self.replica.spawn(async move {
             let share = async |fellow, leaves| {
@@ -214,7 +216,11 @@ impl Authority {
         vouch: (Hint, Signed<Vouch>),
         leaves: Option<Vec<Hash>>,
     ) -> PeerFrame {
-        self.answers.note(vouch.0.server);
-        self.vouches.keep(vouch, leaves).map_or(PeerFrame::No, |_| PeerFrame::Yes)
+        let witness = vouch.0.server;
+        if self.vouches.keep(vouch, leaves).is_none() {
+            return PeerFrame::No;
+        }
+        self.answers.note(witness);
+        PeerFrame::Yes
     }
 }

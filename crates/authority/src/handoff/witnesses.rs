@@ -10,13 +10,12 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use futures::{StreamExt, stream};
-use guildhall_flow::UPKEEP_PERIOD;
 use guildhall_host::Lane;
 use guildhall_machine::{Phase, TenureState};
 use guildhall_protocol::{ChainPart, Frame, Hash, Hint, Problem, Request, VouchTree};
 use guildhall_replica::Shard;
 use guildhall_replica::peer::{ReplicaRequest, all_replicas_say};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use crate::peers::Peer;
 use crate::rollback::WITNESS_WAIT;
@@ -36,11 +35,10 @@ pub async fn inquire(authority: Arc<Authority>, shard: Shard) {
     let tenures = Vec::from_iter(shard.view().groups.keys().map(|id| authority.tenure(*id)));
     let request = ReplicaRequest::HasInquired { log };
     if !tenures.is_empty() && !all_replicas_say(&replica.host, &replica.config, &request).await {
+        let first_witness = authority.first_witness(&shard);
         let ask = |local: LocalTenure| async move { local.hear_witnesses().await };
         stream::iter(tenures).for_each_concurrent(GROUPS_AT_ONCE, ask).await;
-        while authority.awaits_first_witness(&shard) {
-            sleep(UPKEEP_PERIOD).await;
-        }
+        first_witness.await;
     }
     let inquiry = &authority.inquiries[usize::from(log)];
     inquiry.has_ended.send_replace(true);
@@ -49,7 +47,7 @@ pub async fn inquire(authority: Arc<Authority>, shard: Shard) {
 
 impl Authority {
     /// What `witness` vouches for. One call serves all groups, until [`Self::forget_old_answers`].
-    async fn own_vouch(&self, witness: &Hint) -> Option<Arc<VouchTree>> {
+    pub(crate) async fn own_vouch(&self, witness: &Hint) -> Option<Arc<VouchTree>> {
         let fetch = async || {
             let link = Peer::new(&self.replica, witness);
             let tree = self.fetch_vouch((witness, &link), &[], None, WITNESS_WAIT).await;

@@ -40,7 +40,11 @@ impl StandbyCommand {
             Self::Dismiss { group } => (group, None),
             Self::Show { group } => return show(account, &group).await,
         };
-        let group = account.visit_named(&group).await?.group;
+        let group = match server {
+            Some(_) => account.visit_named(&group).await?.group,
+            // A group that waits for its standby gives no snapshot.
+            None => super::lost::open(account, &group)?,
+        };
         let authority = group.chain().map(|chain| chain.current().server);
         if server.as_ref().is_some_and(|hint| Some(hint.server) == authority) {
             return Err(Failure::usage("that server governs the group").next("name another"));

@@ -70,10 +70,34 @@ fn with_both_dead_it_goes_on_when_one_returns_or_the_owner_or_the_operator_says_
             assert!(scene.owner.snapshot().await.is_err());
             match way {
                 0 => sites[0].start_all().await,
-                1 => drop(scene.owner.set_standby(None).await.unwrap()),
+                1 => scene.owner.set_standby(None).await.unwrap(),
                 _ => scene.first.server(0).confirm_silence().await.unwrap(),
             }
             scene.say("served").await;
         });
     }
+}
+
+#[test]
+fn the_rescuers_answer_renews_no_lease() {
+    run(async {
+        let (scene, sites) = guarded().await;
+        let (wire, first) = (scene.wire(None), &scene.first);
+        sites.iter().for_each(|site| part(&scene, first, site));
+        first.each(|node| scene.world.cut("owner:0", node.address()));
+        scene.owner.rescue(None).await.unwrap();
+        sleep(seconds(120)).await;
+        for site in &sites {
+            let far = guildhall_testhost::Uplink { delay: ms(150), ..<_>::default() };
+            scene.world.set_uplink(&site.config.replicas, far);
+        }
+        scene.world.heal();
+        let write = async |turn| {
+            sleep(ms(100) * turn).await;
+            let entry = wire.entry(&key_of("owner"), scene.stream, text("late"));
+            let answer = wire.call((first, 0), &wire.submit(vec![entry])).await;
+            assert!(!matches!(answer, guildhall_protocol::Frame::Verdicts(_)));
+        };
+        futures::future::join_all((0..100).map(write)).await;
+    });
 }

@@ -103,3 +103,21 @@ fn with_every_witness_dead_it_needs_the_operators_word_once() {
         assert!(site.statuses().iter().all(|it| it.unwitnessed_groups.is_empty()));
     });
 }
+
+#[test]
+fn a_home_that_joins_another_group_after_the_start_ends_no_wait() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (site, home) = (&scene.first, add_witness(&scene, "home").await);
+        let other = scene.owner.client().found(&site.hint(), "Other", Policy::Full).await.unwrap();
+        let link = other.invite(&[other.id().stream()], HOUR, None).await.unwrap();
+        sleep(seconds(30)).await;
+        home.crash_all();
+        site.crash_all();
+        site.start_all().await;
+        let new = scene.home("new").await;
+        scene.resident(&new).await.group.client().join(&link, &<_>::default()).await.unwrap();
+        sleep(seconds(30)).await;
+        assert!(scene.owner.send_text(scene.stream, "early").await.is_err());
+    });
+}
