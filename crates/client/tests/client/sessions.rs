@@ -24,9 +24,11 @@ fn a_tail_goes_on_through_handoffs_and_the_loss_of_its_connection() {
             }
             assert_eq!(session.is_via_home(), via_home);
             assert_eq!(session.group().take_incidents(), []);
-            world.each_replica(&world.home, Node::kill);
             world.each_replica(&world.first, Node::kill);
             start(&world.world, "first", 3).await;
+            // It serves only once its witness has answered.
+            world.post(1).await;
+            world.each_replica(&world.home, Node::kill);
             let last = world.post(5).await;
             events.extend(reach(&mut session, world.stream, last).await);
             assert_eq!(positions(&events, world.stream), span(first..=last));

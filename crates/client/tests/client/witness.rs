@@ -21,6 +21,8 @@ pub async fn restore(world: &Federation, images: &[Image]) {
     world.each_replica(&world.first, Node::kill);
     for (address, image) in world.first.addresses.iter().zip(images) {
         world.world.node(address).disk().restore(image);
+        // A successor would tell it of a handoff.
+        world.second.addresses.iter().for_each(|successor| world.world.cut(successor, address));
     }
     start(&world.world, "first", 3).await;
 }

@@ -262,12 +262,12 @@ fn a_second_copy_takes_the_place_of_the_first_only_if_it_goes_on_from_it() {
             }
             if is_in_handoff {
                 let is_ready = pair.send(&[], NextStep::Ready(pair.heads()));
-                assert_eq!((is_ready, pair.kept()), (source == Honest, Ok(before)), "{source:?}");
+                assert_eq!(is_ready, source == Honest, "{source:?}");
             } else {
                 pair.send(&[], pair.cut());
-                let expected = if source == Honest { pair.heads() } else { before };
-                assert_eq!(pair.kept(), Ok(expected), "{source:?}");
             }
+            let expected = if source == Honest { pair.heads() } else { before };
+            assert_eq!(pair.kept(), Ok(expected), "{source:?}");
         }
     }
 }
