@@ -7,3 +7,5 @@
 **Fix.** A spare ranks below a whole copy of its tenure, and above a torn one. A rescue takes a promised copy. Erasing the spare at the promise would have left nothing if the handoff is then aborted.
 
 **Test.** `a_rescue_takes_the_copy_that_was_promised_and_not_the_spare_beside_it`.
+
+The first version also preferred a promised copy that lacked a circle of the spare. An older test in `cuts/tests.rs` caught that.

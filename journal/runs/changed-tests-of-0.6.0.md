@@ -41,3 +41,19 @@ Two tests that are newer than 0.5.0 were loosened too. `lost-stays.test.ts` dema
 ## Since then
 
 The limit of `a_new_group_circle…` is 34 KiB, and `an_owner_who_saw_the_release…` checks again that the number rose. The other six were [restored](loosened-checks-restored.md).
+
+## Since the start rule
+
+Three second readers, all models, read most of the later changes. They found these looser, and they stand.
+
+| Test | What it no longer shows |
+|---|---|
+| `cli/upgrades.rs`, `released/servers.rs`, `wrong_boots` | They always confirm silence, which hides K1025 |
+| `vouches.rs` | Its liar waits 5 s, which ages the vouches |
+| `keptOrder`, `partitions.ts`, the simulation's `Partitions` | "Stopped" counts as true, the exact list of what was lost is not checked, and a failed settlement is repeated |
+| K119's passing test | It allows 3 sightings in 16, where there were 0 in 4 |
+| `judge/src/translate.rs` | An heir's grounds are exempt by their shape |
+| `cli/keys.rs`, `victim()` | That a plain `key replace` fails there, and an account with no vault |
+
+No second reader has read these: the cut in the client tests' `restore`, the order of faults in `a_tail_goes_on_through_handoffs…`, the confirmed silence in `reachable/moves.rs`, `is_taken_late`, `a_second_copy_takes_the_place…`,
+`damage_each_file`, `what_waits_when_a_key_is_replaced…`, and the tests that turn `asksBeforeRepeating` off.

@@ -120,7 +120,9 @@ impl View {
             // A spare is older than the copy beside it, unless that cannot go on.
             let age = match takes_any && held.id() == held.id().spare() {
                 true => (TenureId::current(&held.tenure.chain).next(), 1),
-                false => (held.id(), if held.is_torn() { 0 } else { 2 }),
+                false => {
+                    (held.id(), if held.is_torn() || self.has_more_in_spare(held) { 0 } else { 2 })
+                }
             };
             (takes_any && !held.is_unfinished_copy(), !is_left(held), age)
         };

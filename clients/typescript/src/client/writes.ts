@@ -141,7 +141,7 @@ export class Writes {
     for (const write of this.unanswered.values()) {
       const isAlone = writes.length === 0 && this.requests.size === 0;
       if (writes[0]?.metFull) break;
-      const isLate = write.hasLeft && write.entry.entry.deadline < this.carrier.now();
+      const isLate = write.hasLeft && write.signing.isRenewable && write.entry.entry.deadline < this.carrier.now();
       // It could land while one that is late, or names an ended epoch, is signed anew.
       if ((epoch !== null && epoch !== epochOf(write.entry.entry)) || (hasLate && !isLate)) break;
       [epoch, hasLate] = [epochOf(write.entry.entry), isLate];

@@ -186,7 +186,9 @@ impl Queue {
             let waits = places.first().is_some_and(|first| goes_alone(first) || goes_alone(&place));
             let entry = queued.entry.as_ref().filter(|_| !waits);
             let Some(entry) = entry.filter(|it| bytes + size_bytes(it) <= room) else { break };
-            let is_late = self.sent.contains_key(&place) && entry.entry.deadline < now;
+            let is_late = queued.signer == Signer::Library
+                && self.sent.contains_key(&place)
+                && entry.entry.deadline < now;
             // It could land while one that is late, or names an ended epoch, is signed anew.
             if epoch.is_some() && epoch != entry.entry.epoch() || has_late && !is_late {
                 break;

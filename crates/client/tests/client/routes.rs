@@ -297,8 +297,8 @@ fn no_receipt_of_a_former_authority_is_taken_while_the_home_knows_better() {
             restore(&world, &images).await;
             let write =
                 async || group.send_text(world.stream, "saved?").await.map(|it| it.header().tenure);
-            // While the home is down, the former authority waits for it.
-            assert_eq!(write().await.ok(), None);
+            // While the home is down, no source knows better.
+            assert_eq!(write().await.ok(), is_home_hit.then_some(0));
             if is_home_hit {
                 start(&world.world, "home", 1).await;
                 sleep(seconds(1)).await;

@@ -212,6 +212,7 @@ fn a_member_who_only_writes_learns_new_addresses_while_their_home_is_down() {
         let member = scene.resident(&home).await;
         scene.join(&member).await;
         home.crash_all();
+        sleep(seconds(10)).await;
         scene.first.server(0).confirm_silence().await.unwrap();
         move_server(&mut scene, async |scene| {
             member.group.send_text(scene.stream, "moved").await.unwrap();
