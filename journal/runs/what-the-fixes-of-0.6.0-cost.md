@@ -66,3 +66,35 @@ For the whole machine, over `smoke` and `long-haul` together. The figures in bra
 | After | 104.2, 103.7, (296.7) | 639.0, 633.3, (2,078.7) | 4.6, 18.8, (14.3) |
 
 Apart from these, the tester of the clients' fixes, a model, timed awaited TypeScript sends with a `FileStore`, twice on shared cores: 18 to 20 ms against 7 to 8, and after 1,000 bans 38 to 51 against 5 to 7.
+
+## With the start rule and the lease
+
+Before is `4bba2ad5`, and after is `47c059b6`. They ran alternately, three times each with no warm-up, on a virtual machine with 32 cores (AMD EPYC), a shared host and nothing else running. The commands are those above, with `long-haul` over real packets at 0.1% loss. `standby`, `faults`, `twins` and the demo ran once, after only.
+
+Every run exited with 0: no gate failed, no run was void, and no budget was missed. The gate `paging` checked nothing in `long-haul`, `standby` and `twins`, which have no pagers. The demo printed "Everything verified, in 1.6 s."
+
+- In `long-haul`, **the commit's p99 was higher in every run after than in any before**: its median went from 167.5 to 173.3 ms, or 3.5% (the budget is 250). So was the authorities' processor time, by 2.4% in the median.
+- In `smoke`, the median of the commit's p99 went from 7.6 to 8.4 ms, and that of the whole run's join p99 from 13.8 to 18.1 ms.
+- For each join figure, the ranges before and after overlap. The worst p99 at the switch, 328.4 ms, was in a run before.
+
+Three runs each are few, and which change caused a difference was not measured. Times are in ms unless marked. "Whole run" is the label `rush` (`observers` in `twins`).
+
+| Run | Join p99, switch | Join p99, calm | Join median / p99, whole run | Commit p99, calm | Handoff's pause | Authorities' processor time, s | Largest authority replica, MiB |
+|---|---|---|---|---|---|---|---|
+| `smoke`, before 1 | 12.3 | 10.9 | 6.3 / 11.6 | 7.2 | 13.1 | 14.8 | 86.6 |
+| before 2 | 15.3 | 11.2 | 7.4 / 15.3 | 8.3 | 14.7 | 17.4 | 84.7 |
+| before 3 | 24.1 | 12.8 | 7.0 / 13.8 | 7.6 | 21.0 | 16.0 | 82.5 |
+| after 1 | 24.2 | 11.9 | 6.6 / 18.1 | 8.3 | 20.2 | 15.6 | 86.4 |
+| after 2 | 15.0 | 12.2 | 7.9 / 18.6 | 8.6 | 12.5 | 18.1 | 90.2 |
+| after 3 | 16.1 | 11.7 | 7.7 / 13.5 | 8.4 | 20.4 | 17.5 | 85.4 |
+| `long-haul`, before 1 | 328.4 | 164.4 | 17.5 / 170.5 | 167.7 | 1.7 | 220.4 | 509.1 |
+| before 2 | 172.7 | 157.6 | 17.5 / 159.2 | 167.2 | 40.0 | 217.3 | 502.3 |
+| before 3 | 174.0 | 143.0 | 18.5 / 159.1 | 167.5 | 34.0 | 219.4 | 454.6 |
+| after 1 | 154.1 | 139.3 | 17.6 / 157.1 | 173.3 | 41.2 | 225.6 | 518.7 |
+| after 2 | 173.5 | 150.6 | 18.6 / 159.0 | 173.1 | 36.5 | 224.0 | 565.9 |
+| after 3 | 173.8 | 170.0 | 17.5 / 170.6 | 173.3 | 35.5 | 224.6 | 521.2 |
+| `standby`, after | 34.7 | 25.8 | 13.9 / 26.5 | 22.7 | 3,191.8 | 176.4 | 477.1 |
+| `faults`, after | 93.0 | 19.3 | 11.6 / 1,752.3 | 17.1 | 63.5 | 464.9 | 685.0 |
+| `twins`, after | 15.4 | 10.6 | 8.3 / 15.4 | 15.1 | 30.3 | 119.6 | 206.2 |
+
+`standby` cuts an authority off three seconds before its group is rescued. That group's joins took 10.0 ms at the median and 2,973.8 ms at p99, and `rescue_lost_ms` was 50.4 (the budget is 2,000). The commit's p99, 22.7 ms, is near its budget of 25. In `twins` it was 15.1 ms and in `faults` 17.1, against 9.7 and 15.0 in the single runs at `6f8d8745`.
