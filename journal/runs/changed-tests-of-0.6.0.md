@@ -55,5 +55,5 @@ Three second readers, all models, read most of the later changes. They found the
 | `judge/src/translate.rs` | An heir's grounds are exempt by their shape |
 | `cli/keys.rs`, `victim()` | That a plain `key replace` fails there, and an account with no vault |
 
-No second reader has read these: the cut in the client tests' `restore`, the order of faults in `a_tail_goes_on_through_handoffs…`, the confirmed silence in `reachable/moves.rs`, `is_taken_late`, `a_second_copy_takes_the_place…`,
+No second reader has read these: the client tests' `restore_apart`, the order of faults in `a_tail_goes_on_through_handoffs…`, the confirmed silence in `reachable/moves.rs`, `is_taken_late`, `a_second_copy_takes_the_place…`,
 `damage_each_file`, `what_waits_when_a_key_is_replaced…`, and the tests that turn `asksBeforeRepeating` off.

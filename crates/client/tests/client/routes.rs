@@ -9,7 +9,7 @@ use guildhall_testhost::{Node, Uplink, run};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::federation::*;
-use crate::witness::{back_up, restore};
+use crate::witness::{back_up, restore_apart};
 
 const fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
@@ -294,7 +294,7 @@ fn no_receipt_of_a_former_authority_is_taken_while_the_home_knows_better() {
             sleep(seconds(60)).await;
             // First, or the home may tell the former authority as that starts.
             world.each_replica(if is_home_hit { &world.home } else { &world.second }, Node::kill);
-            restore(&world, &images).await;
+            restore_apart(&world, &images).await;
             let write =
                 async || group.send_text(world.stream, "saved?").await.map(|it| it.header().tenure);
             // While the home is down, no source knows better.

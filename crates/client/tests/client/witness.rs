@@ -21,10 +21,16 @@ pub async fn restore(world: &Federation, images: &[Image]) {
     world.each_replica(&world.first, Node::kill);
     for (address, image) in world.first.addresses.iter().zip(images) {
         world.world.node(address).disk().restore(image);
-        // A successor would tell it of a handoff.
-        world.second.addresses.iter().for_each(|successor| world.world.cut(successor, address));
     }
     start(&world.world, "first", 3).await;
+}
+
+/// The same, where its successor cannot tell it of the handoff.
+pub async fn restore_apart(world: &Federation, images: &[Image]) {
+    for address in &world.first.addresses {
+        world.second.addresses.iter().for_each(|successor| world.world.cut(successor, address));
+    }
+    restore(world, images).await;
 }
 
 #[test]
@@ -153,7 +159,7 @@ fn a_former_authority_that_forgot_its_release_stands_down() {
         let images = back_up(&world);
         world.owner.hand_off(&world.second).await.unwrap();
         sleep(Duration::from_secs(5)).await;
-        restore(&world, &images).await;
+        restore_apart(&world, &images).await;
         sleep(Duration::from_secs(5)).await;
         let stale = world.link.clone();
         (world.link.tenure, world.link.hints) =
@@ -176,7 +182,7 @@ fn a_tail_that_only_an_ended_tenure_signs_is_left_and_what_lay_beyond_its_seal_i
         let images = back_up(&world);
         world.owner.hand_off(&world.second).await.unwrap();
         sleep(Duration::from_secs(5)).await;
-        restore(&world, &images).await;
+        restore_apart(&world, &images).await;
 
         let group = user.client.restore(state);
         let mut session = group.resume(&View::default()).await.unwrap();
