@@ -1,5 +1,6 @@
 //! Which entries a stream committed lately, so that a retry lands once.
 
+use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
@@ -44,17 +45,24 @@ struct Bucket {
 #[derive(Debug, Default)]
 struct Table {
     rows: Vec<Retry>,
-    /// Indexes of `rows`, by key. A copy from another server may hold an entry twice.
+    /// The index in `rows` of each key's last row.
     places: HashTable<u32>,
+    /// The row before, with the same key. A copy from another server may hold an entry any number of times.
+    earlier: BTreeMap<u32, u32>,
     /// Keyed, since authors can choose some bits of a hash. Nothing depends on its order.
     hasher: DefaultHashBuilder,
 }
 
 impl Table {
     fn push(&mut self, row: Retry) {
-        let Self { rows, places, hasher } = self;
-        let rehash = |place: &u32| hasher.hash_one(rows[*place as usize].key);
-        places.insert_unique(hasher.hash_one(row.key), rows.len() as u32, rehash);
+        let Self { rows, places, earlier, hasher } = self;
+        let key_at = |place: &u32| rows[*place as usize].key;
+        let rehash = |place: &u32| hasher.hash_one(key_at(place));
+        let place = rows.len() as u32;
+        places
+            .entry(hasher.hash_one(row.key), |last| key_at(last) == row.key, rehash)
+            .and_modify(|last| _ = earlier.insert(place, std::mem::replace(last, place)))
+            .or_insert(place);
         rows.push(row);
     }
 }
@@ -62,7 +70,9 @@ impl Table {
 impl Bucket {
     fn find(&self, key: Key, deadline: Time) -> Option<u64> {
         let table = self.table.lock();
-        let places = table.places.iter_hash(table.hasher.hash_one(key));
+        let has_key = |place: &u32| table.rows[*place as usize].key == key;
+        let last = table.places.find(table.hasher.hash_one(key), has_key);
+        let places = std::iter::successors(last, |place| table.earlier.get(*place));
         let rows = places.filter_map(|place| table.rows[..self.len].get(*place as usize));
         rows.filter(|row| row.key == key && deadline <= row.latest).map(|row| row.position).max()
     }
@@ -222,6 +232,17 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn rows_of_one_key_take_one_place_so_that_they_slow_no_insertion() {
+        let mut index = Retries::default();
+        for position in 0..1_000 {
+            index.insert(Retry { key: [1; 2], position, latest: 1, is_withheld: true });
+        }
+        let bucket = index.bucket(expiry(1, true)).unwrap();
+        assert_eq!(bucket.find([1; 2], 1), Some(999));
+        assert_eq!(bucket.table.lock().places.len(), 1);
+    }
 
     proptest! {
         #[test]
