@@ -64,7 +64,14 @@ export class Account {
   client(name = ""): Client {
     // If the home has no list any more, it has lost one, which may have had other browsers' groups.
     const mayLackGroups = Boolean(load().listed);
-    return new Client({ ...this.options, key: loadKey(), name, protectsOwnership: !unsavedPhrase(), mayLackGroups });
+    return new Client({
+      ...this.options,
+      key: loadKey(),
+      name,
+      protectsOwnership: !unsavedPhrase(),
+      mayLackGroups,
+      isFirstHome: !mayLackGroups,
+    });
   }
 
   /** A user who came by their phrase may have another handle here. */
@@ -109,16 +116,17 @@ export class Account {
   }
 
   /** Once the key has changed, what is left undone is stored, for the next load of the page to show. */
-  async replaceKey(typed: string, isAllListed: boolean): Promise<void> {
+  async replaceKey(typed: string, isAllListed: boolean, givenUp: readonly string[]): Promise<void> {
     const old = this.client().withKeys(loadKey().unlocked(Phrase.parse(typed)));
     const saved = await savedGroups(old);
     const { client, groups } = await (isAllListed ? old.replacementOfAll(saved) : old.replacement(saved));
     store({ keyring: client.keyring.export(), listed: true, unfinished: { groups: [], isInDoubt: true } });
     this.isReplacing = true;
     const untold = await client.announceKeys(groups);
-    const names = [...untold.groups.keys()].map((id) => loadGroup(id)?.name || id.slice(0, 8));
-    const isInDoubt = untold.home !== null;
-    store({ ...load(), unfinished: isInDoubt || names.length > 0 ? { groups: names, isInDoubt } : undefined });
+    const missed = [...untold.groups.keys()].map((id) => ({ id, name: loadGroup(id)?.name || id.slice(0, 8) }));
+    const gone = missed.filter(({ id }) => givenUp.includes(id));
+    const [left, isInDoubt] = [missed.filter((group) => !gone.includes(group)), untold.home !== null];
+    store({ ...load(), gone, unfinished: isInDoubt || left.length > 0 ? { groups: left, isInDoubt } : undefined });
     // The user can only check a list that has what their home does know.
     if (isInDoubt) await keepAll(client, groups.slice(saved.length));
   }

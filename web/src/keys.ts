@@ -7,6 +7,10 @@ import { load, type Unfinished } from "./stored-keys.js";
 
 type Parts = (Node | string)[];
 
+function checkbox(checked: boolean): HTMLInputElement {
+  return Object.assign(element("input", ""), { type: "checkbox", checked });
+}
+
 export class Keys {
   constructor(private readonly account: Account) {
     byId("restore").addEventListener("click", () => this.restore());
@@ -26,7 +30,7 @@ export class Keys {
   }
 
   private warning({ groups, isInDoubt }: Unfinished): HTMLElement {
-    const named = groups.flatMap((name) => ["Your earlier key may still work in ", quoted(name), ". "]);
+    const named = groups.flatMap(({ name }) => ["Your earlier key may still work in ", quoted(name), ". "]);
     const doubt =
       "Your home could not show that it lists all your groups. Your earlier key still works in any that this page lacks, so open those by an invite. ";
     return banner(
@@ -79,10 +83,17 @@ export class Keys {
     const words =
       "If a device of yours is lost or stolen, this shuts every other device out of your groups, and ends your invites.";
     const restore = button("link", () => this.restore(), "Replaced it on another device? Restore this one");
-    const isAll = Object.assign(element("input", ""), { type: "checkbox" });
-    const word = load().unfinished?.isInDoubt ? [labelled("This page lists all my groups", isAll)] : [];
-    this.show("Replace your key", [words, restore, ...word], "Replace my key", (typed) =>
-      this.account.replaceKey(typed, isAll.checked).finally(() => this.account.isReplacing && location.reload()),
+    const [{ unfinished, gone = [] }, isAll] = [load(), checkbox(false)];
+    const word = unfinished?.isInDoubt ? [labelled("This page lists all my groups", isAll)] : [];
+    const missed = [...(unfinished?.groups ?? []), ...gone].map((it) => ({ ...it, box: checkbox(gone.includes(it)) }));
+    const boxes = missed.map(({ name, box }) =>
+      element("label", "", element("span", "", quoted(name), " is gone for good"), box),
+    );
+    const givenUp = () => missed.filter(({ box }) => box.checked).map(({ id }) => id);
+    this.show("Replace your key", [words, restore, ...word, ...boxes], "Replace my key", (typed) =>
+      this.account
+        .replaceKey(typed, isAll.checked, givenUp())
+        .finally(() => this.account.isReplacing && location.reload()),
     );
   }
 

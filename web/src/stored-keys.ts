@@ -2,10 +2,15 @@
 
 import { Keyring } from "guildhall";
 
+export interface Missed {
+  readonly id: string;
+  readonly name: string;
+}
+
 /** What keeps the last replacement from having shut every other device out. */
 export interface Unfinished {
-  /** The names of the groups that have not taken the key. */
-  readonly groups: readonly string[];
+  /** Those that have not taken the key. */
+  readonly groups: readonly Missed[];
   /** Whether the user may have groups that it did not know of. */
   readonly isInDoubt: boolean;
 }
@@ -17,6 +22,8 @@ interface Stored {
   /** Whether the home has ever listed the user's groups. Release 0.5.0 kept their ids. */
   readonly listed?: string | boolean;
   readonly unfinished?: Unfinished | undefined;
+  /** The groups that the last replacement missed, and that the user has said are gone for good. */
+  readonly gone?: readonly Missed[];
 }
 
 function read(): Stored | null {

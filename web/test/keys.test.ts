@@ -1,7 +1,7 @@
 // The recovery phrase: saving it, restoring from it in another browser, and replacing the key.
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { type TestContext, test } from "node:test";
 import type { Page } from "playwright-core";
 import { decodeMessage } from "../../clients/typescript/src/wire/bcs.js";
 import { Request } from "../../clients/typescript/src/wire/requests.js";
@@ -123,10 +123,11 @@ test("a second tab stops asking for a phrase that the first has saved", async (c
   await second.locator("#reminder").waitFor({ state: "hidden" });
 });
 
-test("a replacement names a group that is down, and the replacing browser goes on", async (context) => {
-  const page = await member(context, "Down");
+/** A page whose replacement has missed the group `name`, and the phrase. */
+async function missing(context: TestContext, name: string): Promise<[Page, string]> {
+  const page = await member(context, name);
   const down = Buffer.from(new URL(page.url()).hash.slice(1), "hex");
-  await join(page, await cluster.found("Up"));
+  await join(page, await cluster.found(`Beside ${name}`));
   await sees(page, "#check-tail.passed");
   await press(page, "Save your recovery phrase");
   const phrase = await save(page);
@@ -138,7 +139,23 @@ test("a replacement names a group that is down, and the replacing browser goes o
   await press(page, "Your account");
   await press(page, "Your key");
   await replace(page, phrase);
-  await sees(page, "#reminder", /may still work in .?Down/);
+  await sees(page, "#reminder", new RegExp(`may still work in .?${name}`));
+  return [page, phrase];
+}
+
+test("a group that is gone for good holds up a replacement until the user says so", async (context) => {
+  const [page, phrase] = await missing(context, "Closed");
+  await press(page, "Replace it again");
+  await page.getByLabel(/Closed.? is gone for good/).check();
+  await replace(page, phrase);
+  await page.locator("#reminder").waitFor({ state: "hidden" });
+  await press(page, "Your account");
+  await press(page, "Your key");
+  assert.ok(await page.getByLabel(/Closed.? is gone for good/).isChecked());
+});
+
+test("a replacement names a group that is down, and the replacing browser goes on", async (context) => {
+  const [page, phrase] = await missing(context, "Down");
   await say(page, "under the new key");
   await page.unrouteAll();
   await press(page, "Replace it again");

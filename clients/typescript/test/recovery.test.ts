@@ -2,8 +2,16 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Client, type Group, Keyring, Phrase, parseHint, SecretKey, type Transport } from "../src/index.js";
-import { knownBug } from "./known.js";
+import {
+  Client,
+  type Group,
+  Keyring,
+  Phrase,
+  parseHint,
+  type Recovered,
+  SecretKey,
+  type Transport,
+} from "../src/index.js";
 import { pinned as transport } from "./resident.js";
 import { cluster } from "./running.js";
 
@@ -51,23 +59,6 @@ test("the command line's phrase and list open here", { timeout: 120_000 }, async
   await assert.rejects(cluster.as("ada", "send", "Shared", "old"), /has been replaced/);
 });
 
-test("a device puts back the recovery key and the later key that a loss has undone", { timeout: 240_000 }, async () => {
-  const earlier = new Client({ key: new SecretKey(), transport });
-  const { group: stolen, session } = await earlier.join(await cluster.found("Undone"));
-  session.close();
-  const added = earlier.keyring.withRecovery();
-  for (const key of [added, added.replacement(0)]) {
-    // Two losses that are declared from one backup would be rival branches.
-    const restore = await cluster.backUpEmber();
-    const group = earlier.withKeys(key).restore(stolen.save());
-    await group.announceKeys();
-    await restore();
-    (await group.resume()).close();
-    assert.deepEqual((await group.snapshot()).streams[0]?.member.keys, key.keys);
-  }
-  await assert.rejects(stolen.snapshot(), wrongKey);
-});
-
 test("a replacement at either of two homes reaches what the other lists", { timeout: 120_000 }, async () => {
   const [former, home, key] = [parseHint(cluster.hearth), parseHint(cluster.ember), Keyring.generate()];
   const phone = new Client({ key, transport, home: former });
@@ -93,7 +84,10 @@ test("a replacement at either of two homes reaches what the other lists", { time
 
 test("a replacement after a recovery with no home is not taken for whole", async () => {
   const found = await Client.recover(Keyring.generate().phrase ?? assert.fail(), { transport });
-  const { client, groups } = await found.client.replacement([]);
+  await assert.rejects(found.client.replacement([]), { failure: "NobodyToTell" });
+  const { group, session } = await found.client.join(await cluster.found("Opened"));
+  session.close();
+  const { client, groups } = await found.client.replacement([group]);
   assert.match(String((await client.announceKeys(groups)).home), /may not be whole/);
 });
 
@@ -102,7 +96,7 @@ test("a group that is over its rate of certificates is not taken for told", { ti
   const { group, session } = await client.join(await cluster.found("Rated"));
   session.close();
   await group.leave(group.id);
-  let groups: readonly Group[] = [group];
+  let groups: readonly Group[] = [group, await client.found(parseHint(cluster.ember), "Taking")];
   for (let number = 1; number <= 17; number++) {
     ({ client, groups } = await client.replacement(groups));
     assert.equal((await client.announceKeys(groups)).groups.size, number > 16 ? 1 : 0);
@@ -157,7 +151,7 @@ test("the user's word drops no home that the transport cannot call", { timeout: 
   assert.notEqual((await second.client.announceKeys(second.groups)).home, null);
 });
 
-knownBug("K1118: the new vault passes for whole")("a lost account is opened again", { timeout: 120_000 }, async () => {
+test("an account that is opened again is not taken for whole", { timeout: 120_000 }, async () => {
   const { key, home, client } = await listed("reopened");
   await client.unregister("reopened");
   const laptop = new Client({ key, transport, home });
@@ -165,4 +159,58 @@ knownBug("K1118: the new vault passes for whole")("a lost account is opened agai
   await laptop.deposit("reopened", []);
   const next = await laptop.replacement([]);
   assert.ok((await next.client.announceKeys(next.groups)).home, "K1118: the new vault passes for whole");
+});
+
+test("a replacement that was cut off leaves no working key", { timeout: 120_000 }, async () => {
+  for (const isHomeless of [false, true]) {
+    const { key, client, group } = await listed(`cut-${isHomeless}`);
+    const phone = await (isHomeless ? new Client({ key, transport }) : client).replacement([group]);
+    const laptop = await client.replacement([group]);
+    assert.deepEqual(await laptop.client.announceKeys(laptop.groups), { home: null, groups: new Map() });
+    await assert.rejects(async () => phone.groups[0]?.snapshot(), wrongKey);
+  }
+});
+
+/** The same user, once another device has named another home in the group. */
+async function moved(name: string) {
+  const user = await listed(name);
+  const mover = new Client({ key: user.key, transport, home: parseHint(cluster.ember), formerHomes: [user.home] });
+  await mover.register(name);
+  await mover.deposit(name, []);
+  await mover.restore(user.group.save()).setHome();
+  return { ...user, mover };
+}
+
+test("a home that only a roster names holds up every replacement", { timeout: 120_000 }, async () => {
+  const { client } = await moved("unread");
+  const doubtOf = async ({ client, groups }: Recovered) => (await client.announceKeys(groups)).home;
+  for (const _ of [1, 2]) assert.match(String(await doubtOf(await client.replacement([]))), /may not be whole/);
+  assert.equal(await doubtOf(await client.replacementOfAll([])), null);
+  assert.equal(await doubtOf(await client.replacement([])), null);
+});
+
+test("a replacement names no home that the user has left on another device", { timeout: 120_000 }, async () => {
+  const { client, mover } = await moved("left");
+  await mover.tellFormerHomes();
+  const next = await client.replacement([]);
+  assert.deepEqual(await next.client.announceKeys(next.groups), { home: null, groups: new Map() });
+  assert.equal((await next.groups[0]?.snapshot())?.streams[0]?.member.profile.home, null);
+});
+
+// Last, since it restores a server that is a home in others.
+test("a device puts back the recovery key and the later key that a loss has undone", { timeout: 240_000 }, async () => {
+  const earlier = new Client({ key: new SecretKey(), transport });
+  const { group: stolen, session } = await earlier.join(await cluster.found("Undone"));
+  session.close();
+  const added = earlier.keyring.withRecovery();
+  for (const key of [added, added.replacement(0)]) {
+    // Two losses that are declared from one backup would be rival branches.
+    const restore = await cluster.backUpEmber();
+    const group = earlier.withKeys(key).restore(stolen.save());
+    await group.announceKeys();
+    await restore();
+    (await group.resume()).close();
+    assert.deepEqual((await group.snapshot()).streams[0]?.member.keys, key.keys);
+  }
+  await assert.rejects(stolen.snapshot(), wrongKey);
 });

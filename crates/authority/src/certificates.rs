@@ -1,5 +1,6 @@
 //! Brings certificates into a group. Whatever shows one that is news has it committed first, so a
-//! device's next request also makes good what a loss has undone.
+//! device's next request also makes good what a loss has undone. So does any request of a user whose
+//! later key the server has from elsewhere, which is how a group that no list names gets it.
 
 use std::sync::Arc;
 
@@ -30,11 +31,33 @@ impl LocalTenure {
         (user, certificate): (PublicKey, Option<&Certificate>),
         home: Option<PublicKey>,
     ) -> Answer<()> {
-        match certificate.filter(|it| cut.group.takes_certificate(user, it)) {
-            // Boxed, because few requests get this far.
-            Some(news) => Box::pin(self.certify(user, news, home)).await,
-            None => Ok(()),
+        let known =
+            self.replica().shards[0].view().later_certificate(user, || cut.group.keys_of(&user));
+        let known = known.filter(|it| certificate.is_none_or(|shown| shown.number < it.number));
+        // Boxed, because few requests get this far.
+        match (known.map(Box::new), certificate) {
+            (Some(known), _) => Box::pin(self.certify_unshown(cut, user, &known)).await,
+            (_, Some(news)) if cut.group.takes_certificate(user, news) => {
+                Box::pin(self.certify(user, news, home)).await
+            }
+            (_, Some(old)) if old.number > 0 => {
+                Box::pin(self.note_replacement(cut, user, old)).await
+            }
+            _ => Ok(()),
         }
+    }
+
+    /// Commits a certificate that the server has from elsewhere.
+    async fn certify_unshown(
+        &self,
+        cut: &Cut,
+        user: PublicKey,
+        certificate: &Certificate,
+    ) -> Answer<()> {
+        let residence =
+            self.replica().shards[0].view().vaults.rows().get(&user).and_then(|it| it.residence);
+        let home = self.authority.kept_home(&cut.group, (user, certificate), residence).await;
+        self.certify(user, certificate, home).await
     }
 
     /// Refuses an entry by which a key that this server knows to be replaced would enter the group.
@@ -54,15 +77,23 @@ impl LocalTenure {
         })
     }
 
-    /// Has the server keep the key of `user` that `cut` shows, for its other groups, if it has room.
-    async fn note_replacement(&self, cut: &Cut, user: PublicKey) -> Answer<()> {
+    /// Has the server keep `certificate` for its other groups, if `cut` shows it and there is room.
+    pub(crate) async fn note_replacement(
+        &self,
+        cut: &Cut,
+        user: PublicKey,
+        certificate: &Certificate,
+    ) -> Answer<()> {
         let (replica, first) = (self.replica(), self.replica().shards[0].view());
-        let news = first.unnoted_replacement(user, cut.group.keys_of(&user));
+        let keys = certificate.keys(user);
+        let news =
+            first.unnoted_replacement(user, keys).filter(|_| cut.group.keys_of(&user) == keys);
         if let Some(subject) = news.filter(|_| replica.memory.has_room_for_replacement())
             && let Ok(_booking) = replica.space.book(Floor::Additions, COMMAND_BYTES).await
         {
             let place = Place { after: first.orders.count, id: None };
-            let order = ServerOrder::Admin(AdminStep::Rule(vec![subject], Some(Ruling::default())));
+            let ruling = Ruling { note: certificate.to_hex(), ..Ruling::default() };
+            let order = ServerOrder::Admin(AdminStep::Rule(vec![subject], Some(ruling)));
             replica.shards[0].propose(&Command::Placed { place, order }).await?;
         }
         Ok(())
@@ -98,7 +129,7 @@ impl LocalTenure {
             drop(cut);
             let _turn = self.replica().memory.book_authored(caused.charge.1).await?;
             if let Outcome::Done = self.shard().propose(&command).await? {
-                return self.note_replacement(&self.recent().await?, user).await;
+                return self.note_replacement(&self.recent().await?, user, certificate).await;
             }
         }
     }
@@ -136,8 +167,6 @@ impl Authority {
         let cut = local.current().await?;
         let home = self.kept_home(&cut.group, (user, certificate), residence).await;
         local.heed(&cut, (user, Some(certificate)), home).await?;
-        // The group may have brought the key along from another server.
-        local.note_replacement(&cut, user).await?;
         Ok(Frame::Done)
     }
 }

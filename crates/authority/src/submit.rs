@@ -183,6 +183,10 @@ impl LocalTenure {
         // A cut that waits for the log keeps all that changes meanwhile from being freed and reused.
         drop(recent);
         let mut written = Vec::with_capacity(writes.len());
+        let entering = Vec::from_iter(writes.iter().filter_map(|write| {
+            let entry = Some(&write.addressed.entry).filter(|it| it.admits() == Some(it.author))?;
+            Some((entry.author, entry.annex.signer.certificate()?.clone()))
+        }));
         let cut = loop {
             let rest = writes.split_off(command_end(self.id.group.stream(), &writes));
             let (cut, some) = self.write(std::mem::replace(&mut writes, rest)).await?;
@@ -191,6 +195,10 @@ impl LocalTenure {
                 break cut;
             }
         };
+        for (user, certificate) in &entering {
+            // The entries stand. If this fails, the user's next request does it.
+            _ = Box::pin(self.note_replacement(&cut, *user, certificate)).await;
+        }
         Ok((cut, known.into_iter().map(|known| known.unwrap_or_else(|at| written[at])).collect()))
     }
 

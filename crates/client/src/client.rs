@@ -48,6 +48,9 @@ pub struct Options {
     /// The user may have groups that this device lacks, and that no home of theirs lists any more, as
     /// after a recovery with no home. A vault that it begins is then not taken for whole.
     pub may_lack_groups: bool,
+    /// No device of the user's has had a home before. Without this, a vault is not taken for whole if it
+    /// is begun at a home that has been restored, or has closed an account of theirs.
+    pub is_first_home: bool,
     /// Never go through the home.
     pub direct: bool,
     /// The name shown in the groups that the user founds or joins.
@@ -82,6 +85,7 @@ impl Default for Options {
             home: None,
             former_homes: Vec::new(),
             may_lack_groups: false,
+            is_first_home: false,
             direct: false,
             name: String::new(),
             authors: Arc::new(CheckAll),
@@ -121,6 +125,8 @@ pub(crate) struct Replacing {
     pub doubt: Option<Error>,
     /// The groups that did not say which key they had.
     pub silent: Vec<(GroupId, Error)>,
+    /// The groups that named the client's home, if the user may have left that on another device.
+    pub named_in: Option<Vec<GroupId>>,
 }
 
 /// The charters of foundings that did not finish, by server, name and whether history is full.
@@ -160,6 +166,11 @@ impl Client {
     /// Another client like this one, with other keys.
     pub fn with_keys(&self, keyring: Keyring) -> Self {
         Self::new(keyring, self.0.environment.clone(), self.options().clone())
+    }
+
+    pub(crate) fn with_former_homes(&self, former_homes: Vec<Hint>) -> Self {
+        let options = Options { former_homes, ..self.options().clone() };
+        Self::new(self.keyring().clone(), self.0.environment.clone(), options)
     }
 
     /// The options that it was made with.

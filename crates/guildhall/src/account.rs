@@ -129,6 +129,32 @@ impl Account {
                 "your home has not listed your groups for your recovery phrase: {cause}; later: guildhall key sync"
             ));
         }
+        if self.keys().is_ok_and(|it| it.reach.is_move_untold) {
+            // If the profile cannot be written, they are only told again.
+            _ = self.tell_former_homes().await;
+        }
+    }
+
+    /// Until a former home has the way to this one, a replacement from there misses what is listed here.
+    pub async fn tell_former_homes(&self) -> Outcome {
+        let untold = self.client(None)?.tell_former_homes().await;
+        if untold.is_empty() && self.keys()?.reach.is_move_untold {
+            self.store.update_reach(|reach| reach.is_move_untold = false)?;
+        }
+        for (server, error) in untold {
+            self.output.warn(format_args!(
+                "your former home {server:.12} was not told: {}; so that your other devices find all \
+                 your groups, run `guildhall key sync` here later, or on each: guildhall key restore SERVER",
+                Failure::from(error).cause
+            ));
+        }
+        Ok(())
+    }
+
+    /// Has this command's clients say that the user has never had a vault.
+    pub fn as_newcomer(&mut self) -> &Self {
+        self.options.is_first_home = true;
+        self
     }
 
     /// A client that goes by `name`, or else by the user's handle.

@@ -33,6 +33,16 @@ pub struct Reach {
     /// Groups that the user has had this profile forget. Their homes still list them.
     #[serde(default)]
     pub forgotten: BTreeSet<GroupId>,
+    /// A former home may not have the way to the present one.
+    #[serde(default)]
+    pub is_move_untold: bool,
+}
+
+impl Reach {
+    pub fn add_former_homes(&mut self, homes: &[Hint]) {
+        self.former_homes.retain(|old| homes.iter().all(|it| it.server != old.server));
+        self.former_homes.extend_from_slice(homes);
+    }
 }
 
 impl SavedKeys {
@@ -119,10 +129,11 @@ impl Store {
         let next = home.map(|it| it.server.server);
         if let Some(Home { server, .. }) = self.home()?.filter(|it| Some(it.server.server) != next)
         {
-            self.update_reach(|Reach { former_homes, .. }| {
-                former_homes.retain(|it| it.server != server.server);
-                former_homes.push(server);
-            })?;
+            self.update_reach(|reach| reach.add_former_homes(&[server]))?;
+        }
+        if !self.has_home(next)? && self.keys()?.is_some_and(|it| !it.reach.former_homes.is_empty())
+        {
+            self.update_reach(|reach| reach.is_move_untold = true)?;
         }
         self.set_home(home)
     }

@@ -2,11 +2,30 @@
 
 use std::sync::Arc;
 
-use guildhall_protocol::{Hash, Problem, PublicKey, Vault};
+use guildhall_protocol::{Gap, Hash, Problem, PublicKey, Tag, Vault, hash};
 
-use crate::{Outcome, View};
+use crate::format::Rule;
+use crate::{Outcome, Ruling, Subject, View};
+
+fn lost_vault(user: PublicKey) -> Subject {
+    let [low, high, ..] = hash(Tag::Server, &("vault", user)).0;
+    Subject::LostVault(Some(u16::from_le_bytes([low, high])))
+}
 
 impl View {
+    /// The log has gone back, so each vault may have lost notes, and others may have gone whole.
+    pub fn mark_vaults_restored(&mut self) {
+        self.vaults.mark_restored();
+        self.rulings.insert(Subject::LostVault(None), Ruling::default());
+    }
+
+    /// The gap that a deposit of `user` brings, if it has `said` one. Only a vault's first has any.
+    pub fn opening_gap(&self, user: PublicKey, said: Option<Gap>) -> Option<Gap> {
+        let signs = [Subject::LostVault(None), lost_vault(user)];
+        let has_gap = said? != Gap::Unknown || signs.iter().any(|it| self.rulings.contains_key(it));
+        (has_gap && !self.vaults.rows().contains_key(&user)).then_some(Gap::Unlisted)
+    }
+
     /// The user's vault once `added` is in it, unless that changes nothing.
     pub fn after_deposit(&self, added: &Vault) -> Result<Option<Vault>, Problem> {
         self.accounts.has(&added.user).then_some(()).ok_or(Problem::NotRegistered)?;
@@ -42,6 +61,9 @@ impl View {
     pub(super) fn unregister(&mut self, user: PublicKey, handle: &str, key: PublicKey) -> Outcome {
         if self.accounts.handles().get(handle) == Some(&user) && self.closing_key(user) == key {
             Arc::make_mut(&mut self.accounts).remove(handle);
+            if self.vaults.rows().contains_key(&user) && self.rules().has(Rule::LostVaults) {
+                self.rulings.insert(lost_vault(user), Ruling::default());
+            }
             self.vaults.remove(&user);
             self.vaults.closures += 1;
         }

@@ -81,6 +81,8 @@ pub(crate) enum Rule {
     OnlyHoldsSettleTicks,
     /// A rollback that a witness shows marks each vault, as a restore does.
     RollbacksMarkVaults,
+    /// A home remembers that it has dropped a vault.
+    LostVaults,
     /// Rival branches are filed, and stop a tenure that yields to them. A released one may be left for
     /// another branch. A loss need not be numbered above all rivals.
     Disputes,
@@ -100,7 +102,7 @@ impl Rule {
             CopiesHaveNoRates | PurgesAreChecked | StandbysOwePurges => 5,
             TiedInvites | StrangersApart | SlowReturns => 5,
             AnyWholeCopy => 5,
-            OnlyHoldsSettleTicks | RollbacksMarkVaults => 5,
+            LostVaults | OnlyHoldsSettleTicks | RollbacksMarkVaults => 5,
             ContactsWithCommits | FormersAreKept => 5,
             Disputes => 5,
         }

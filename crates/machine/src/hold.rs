@@ -91,7 +91,7 @@ impl View {
         self.drop_unfinished_copies(changes);
         Arc::make_mut(&mut self.ticks).settle(shown);
         if self.rules().has(Rule::RollbacksMarkVaults) {
-            self.vaults.mark_restored();
+            self.mark_vaults_restored();
         }
         Outcome::Done
     }

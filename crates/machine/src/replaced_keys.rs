@@ -3,7 +3,7 @@
 //! A thief of a first key can appoint a recovery key too, and no server can tell whose is whose. So
 //! each recovery key ends only the first key and its own earlier ones, and never the user's later key.
 
-use guildhall_protocol::{Block, Blocked, Keys, Problem, PublicKey, RecoveryId};
+use guildhall_protocol::{Block, Blocked, Certificate, Keys, Problem, PublicKey, RecoveryId};
 
 use crate::{Subject, View};
 
@@ -29,6 +29,24 @@ impl View {
         for (_, number) in all.into_iter().rev().skip(1) {
             self.rulings.remove(&Subject::Replaced(user, recovery, number));
         }
+    }
+
+    /// The latest certificate of `user` that follows a group's `keys`, from the recovery key of those.
+    pub fn later_certificate(
+        &self,
+        user: PublicKey,
+        keys: impl FnOnce() -> Keys,
+    ) -> Option<Certificate> {
+        let at_home =
+            self.vaults.rows().get(&user).map(|it| &it.certificate).filter(|it| it.number > 0);
+        // Most users have none, and every request asks.
+        let Keys { recovery, number } =
+            (at_home.is_some() || self.replacements(user).next().is_some()).then(keys)?;
+        let next = Subject::Replaced(user, recovery?, number.checked_add(1)?);
+        let noted = self.rulings.range(next..=Subject::Replaced(user, recovery?, u32::MAX));
+        let noted = noted.filter_map(|(_, ruling)| Certificate::from_hex(&ruling.note));
+        let at_home = at_home.filter(|it| it.number > number && it.keys(user).recovery == recovery);
+        noted.chain(at_home.cloned()).max_by_key(|it| it.number)
     }
 
     /// Refuses a key with which `user` may no longer enter a group at this server.

@@ -21,7 +21,11 @@ pub enum Subject {
     /// See [`token_digest`].
     Token(Hash),
     /// Not the operator's: a group here has taken the key with this number from this recovery key.
+    /// The note is its certificate.
     Replaced(PublicKey, RecoveryId, u32),
+    /// Not the operator's: a vault has gone whose user's hash began so, which names nobody. With `None`
+    /// the log has gone back, and anybody's may have.
+    LostVault(Option<u16>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -57,7 +57,7 @@ impl Vaults {
     }
 
     /// The log has gone back, so each may have lost notes.
-    pub fn mark_restored(&mut self) {
+    pub(crate) fn mark_restored(&mut self) {
         for vault in self.rows.clone().values() {
             if !matches!(vault.gap, Some(Gap::Restored(_))) {
                 let gap = Some(Gap::Restored(vault.certificate.number));

@@ -42,6 +42,16 @@ impl Certificate {
         ]
     }
 
+    /// Its encoding as text.
+    pub fn to_hex(&self) -> String {
+        hex::encode(crate::encode(self))
+    }
+
+    /// What [`Self::to_hex`] was given.
+    pub fn from_hex(text: &str) -> Option<Self> {
+        crate::decode(&hex::decode(text).ok()?).ok()
+    }
+
     /// What a stream keeps of it.
     pub fn keys(&self, user: PublicKey) -> Keys {
         Keys { recovery: Some(recovery_id(user, self.recovery)), number: self.number }

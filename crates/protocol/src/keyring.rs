@@ -52,6 +52,11 @@ pub enum KeyError {
         "the list of your groups may not be whole, and an earlier key still works in any that it lacks"
     )]
     PartialList,
+    /// No server would know of a new key.
+    #[error(
+        "this device has no home and no group to take a new key; name your home, or open a group"
+    )]
+    NobodyToTell,
 }
 
 /// A user who has no recovery key.

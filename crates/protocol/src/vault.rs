@@ -25,7 +25,8 @@ pub enum Note {
     Group { id: GroupId, hints: Vec<Hint> },
     /// Their handle at this home.
     Handle(String),
-    /// Another home that a device of theirs has had, and that may list other groups.
+    /// Another home that a device of theirs has had, and that may list other groups. It has no address
+    /// if only a roster has named it.
     Home(Hint),
 }
 
@@ -66,6 +67,8 @@ pub enum Gap {
     Unlisted,
     /// The home has gone back to a time when the signing key had this number.
     Restored(u32),
+    /// Only in a deposit: the user may have had a vault here before. The home decides.
+    Unknown,
 }
 
 /// See the module.

@@ -78,7 +78,7 @@ impl Server {
         }
         let view = log.confirmed_view().await?;
         let held = view.vaults.rows().get(&added.user).cloned();
-        added.gap = added.gap.filter(|_| held.is_none()).and(Some(Gap::Unlisted));
+        added.gap = view.opening_gap(added.user, added.gap);
         let room = match view.after_deposit(&added) {
             Ok(None) => return Ok(Frame::Done),
             Ok(Some(merged)) => {

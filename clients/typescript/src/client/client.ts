@@ -37,6 +37,11 @@ export interface Options {
    * no home. A vault that it begins is then not taken for whole.
    */
   readonly mayLackGroups?: boolean;
+  /**
+   * No device of the user's has had a home before. Without this, a vault is not taken for whole if it is begun at a home
+   * that has been restored, or has closed an account of theirs.
+   */
+  readonly isFirstHome?: boolean;
   /** The name to join under. */
   readonly name?: string;
   /** When a request is given up. The default is 20 s. */
@@ -83,6 +88,7 @@ export class Client {
       home,
       formerHomes = [],
       mayLackGroups = false,
+      isFirstHome = false,
       name = "",
       timeLimitMs = 20_000,
       spotCheckAfterMs = 60_000,
@@ -103,6 +109,7 @@ export class Client {
       homeHint,
       formerHomes: formerHomes.filter(({ server }) => server !== home?.server),
       mayLackGroups,
+      isFirstHome,
       links,
       cards: new Map(),
       dispatcher,
@@ -151,13 +158,11 @@ export class Client {
       key: phrase.recovery(),
       mayLackGroups: options.mayLackGroups || !options.home,
     });
-    const {
-      homes: [own],
-      latest,
-      notes,
-    } = await survey(caller.user, phrase, false);
+    const { homes, latest, notes } = await survey(caller.user, phrase, false);
+    const [own] = homes;
     if (options.home && !own?.held) throw own?.error;
-    return caller.withKeys(latest ?? Keyring.restore(phrase, null)).withGroups([], notes);
+    const [key, formerHomes] = [latest ?? Keyring.restore(phrase, null), homes.flatMap(({ hint }) => hint ?? [])];
+    return new Client({ ...caller.options, key, formerHomes }).withGroups([], notes);
   }
 
   /**
@@ -165,7 +170,9 @@ export class Client {
    * Call it after registering and joining. It only adds. Without a home or a recovery key it does nothing.
    */
   deposit(handle: string, groups: readonly Group[]): Promise<void> {
-    return deposit(this.user, [{ kind: "Handle", value: handle }, ...groups.map(noteOf)], []);
+    // A loss may take a later key from any of them, and this home may not have had the replacement.
+    const named = this.keyring.credential ? groups.map(({ id }) => id) : [];
+    return deposit(this.user, [{ kind: "Handle", value: handle }, ...groups.map(noteOf)], named);
   }
 
   /**
@@ -186,8 +193,8 @@ export class Client {
 
   /**
    * A client with the next signing key, with `groups` and any others that the user's homes list. It takes a keyring that
-   * is `unlocked`. Nothing changes until that client makes a request: store its keyring, and then have it `announceKeys`.
-   * It throws if no home and no group answers: another device would later choose the same key.
+   * is `unlocked`. Store the new keyring, and then have that client `announceKeys`. It throws unless a home or a group takes
+   * the key, since another device would later choose the same one.
    */
   replacement(groups: readonly Group[]): Promise<Recovered> {
     return this.nextClient(groups, false);
@@ -202,8 +209,8 @@ export class Client {
   }
 
   private async nextClient(given: readonly Group[], isAllListed: boolean): Promise<Recovered> {
-    const { keyring, groups, notes, ...replacing } = await nextKey(this.user, given, isAllListed);
-    const next = this.withKeys(keyring).withGroups(groups, notes);
+    const { keyring: key, formerHomes, groups, notes, ...replacing } = await nextKey(this.user, given, isAllListed);
+    const next = new Client({ ...this.options, key, formerHomes }).withGroups(groups, notes);
     next.client.replacing = replacing;
     for (const [at, heir] of next.groups.entries()) given[at]?.handOn(heir);
     return next;
@@ -212,7 +219,7 @@ export class Client {
   /**
    * Has the home and each of `groups` take a recovery key that was added, or a signing key that replaces the earlier ones.
    * The client of a `replacement` also tells every other group that the user's homes list, and names its own home in
-   * them all. No other client changes a group's home.
+   * them all, or after a change of home on another device, keeps it where it was named. No other client changes a group's home.
    */
   announceKeys(groups: readonly Group[]): Promise<Untold> {
     return announce(this.user, groups, this.replacing);

@@ -27,6 +27,7 @@ export interface User {
   readonly homeHint: Hint | null;
   readonly formerHomes: readonly Hint[];
   readonly mayLackGroups: boolean;
+  readonly isFirstHome: boolean;
   readonly links: Links;
   /** The newest card that any group has had of each server. */
   readonly cards: Map<Key, Verified<Signed<Card>>>;

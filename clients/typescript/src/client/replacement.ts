@@ -3,11 +3,24 @@
 import { KeyError, type Keyring } from "../rules/keyring.js";
 import type { Phrase } from "../rules/phrase.js";
 import type { Note } from "../wire/keys.js";
+import type { Hint } from "../wire/records.js";
 import type { Hash, Key } from "../wire/state.js";
 import type { User } from "./directory.js";
-import { Blocked, OverQuota } from "./errors.js";
+import { Blocked, Refused } from "./errors.js";
 import type { Group } from "./group.js";
-import { deposit, groupsOf, type Home, type Lists, noteOf, noteOfHome, relist, type Survey, survey } from "./vault.js";
+import { each, poll } from "./poll.js";
+import {
+  closeVault,
+  deposit,
+  groupsOf,
+  type Home,
+  type Lists,
+  noteOf,
+  noteOfHome,
+  relist,
+  type Survey,
+  survey,
+} from "./vault.js";
 
 /** What `announceKeys` could not do. A key is replaced everywhere only if it is empty. */
 export interface Untold {
@@ -28,16 +41,16 @@ export interface Replacing {
   readonly doubt: unknown;
   /** The groups that did not say which key they had. */
   readonly silent: ReadonlyMap<Hash, unknown>;
+  /** The groups that named the client's home, if the user may have left that on another device. */
+  readonly namedIn: readonly Hash[] | null;
 }
 
 interface Next extends Replacing {
   readonly keyring: Keyring;
+  readonly formerHomes: readonly Hint[];
   readonly groups: readonly Group[];
   readonly notes: readonly Note[];
 }
-
-/** How far an authority is believed that the user's key has moved on. A liar could use the numbers up. */
-const NUMBERS_BELIEVED = 1024;
 
 /** The key that replaces all others, with `given` and then any other groups that the user's homes list. */
 export async function nextKey(user: User, given: readonly Group[], isAllListed: boolean): Promise<Next> {
@@ -49,25 +62,53 @@ export async function nextKey(user: User, given: readonly Group[], isAllListed: 
     groupsOf(user, given, found.notes),
     Math.max(found.latest?.keys.number ?? 0, key.keys.number),
   ];
-  // The stolen device may have a key of which neither this one nor a home has heard.
-  const silent = new Map<Hash, unknown>();
-  const ask = async (group: Group) => {
-    try {
-      return [(await group.laterKey(user.timeLimitMs)) ?? 0];
-    } catch (error) {
-      // Only a key that is news counts against a quota.
-      if (error instanceof OverQuota) return [0];
-      if (!(error instanceof Blocked && error.block.what === "DeletedGroup")) silent.set(group.id, error);
-      return [];
-    }
-  };
-  const told = (await each(groups, ask)).flat();
-  const keyring = key.replacement(Math.max(known, ...told.filter((number) => number - known <= NUMBERS_BELIEVED)));
-  const isBlind = told.length === 0 && !found.latest;
+  const { highest, homes, silent } = await poll(user, groups, known);
+  const homeAt = (server: Key) => found.homes.find(({ link }) => link.server === server);
+  // The new key takes these out of the rosters, so from now on the vaults must name them.
+  const unread = [...new Set(homes.values())].flatMap((server) =>
+    server && !homeAt(server) ? [{ server, addresses: [] }] : [],
+  );
+  const formerHomes = [...user.formerHomes, ...unread].filter(({ server }) => !isAllListed || homeAt(server)?.held);
+  const keyring = key.replacement(highest);
+  const answering = groups.filter(({ id }) => homes.has(id));
+  const refusals = await lodgeKey({ ...user, key: keyring, formerHomes }, found, answering);
   const failures = [...found.homes.map(({ error }) => error), ...silent.values()];
-  if (isBlind && failures.length > 0) throw failures[0];
-  const doubt = doubtOf(user, found, isAllListed && !isBlind);
-  return { keyring, groups, notes: found.notes, isAllListed, doubt, silent };
+  if (refusals) throw refusals[0] ?? failures[0] ?? new KeyError("NobodyToTell");
+  const atOwn = [...homes].filter(([, home]) => home === user.home?.server).map(([id]) => id);
+  const namedIn = hasMissedAMove(user, found, isAllListed) ? atOwn : null;
+  const doubt = doubtOf(user, found, isAllListed);
+  return { keyring, formerHomes, groups, notes: found.notes, isAllListed, doubt, silent, namedIn };
+}
+
+/**
+ * Has the homes take the user's certificate, and `groups` too unless the client's own home does. A key follows from its
+ * number, so no device may hold one that a later replacement would not hear of. If nobody takes it, this says why.
+ */
+async function lodgeKey(user: User, found: Survey, groups: readonly Group[]): Promise<unknown[] | null> {
+  const refusals: unknown[] = [];
+  const isTaken = (call: Promise<unknown>) =>
+    call.then(
+      () => true,
+      (error: unknown) => void refusals.push(error),
+    );
+  const held = found.homes.filter((home) => home.held);
+  const taken = await Promise.all(held.map(({ link }) => isTaken(closeVault(user, link))));
+  const present = async (group: Group) => {
+    if ((await group.laterKey(user.timeLimitMs)) !== null) throw new Refused("WrongKey");
+  };
+  if (!taken[0] || held[0]?.link.server !== user.home?.server)
+    taken.push(...(await each(groupsOf(user, groups, []), (group) => isTaken(present(group)))));
+  return taken.includes(true) ? null : refusals;
+}
+
+/**
+ * Whether the user has a home of which this device did not know when it got its own. A page can call no other, and may
+ * reach its groups only through that one.
+ */
+function hasMissedAMove({ home, formerHomes }: User, found: Survey, isAllListed: boolean): boolean {
+  const known = [home?.server, ...formerHomes.map(({ server }) => server)];
+  const kept = found.homes.filter(({ link, held }) => held || (!isAllListed && link.addresses.length > 0));
+  return kept.some(({ link }) => !known.includes(link.server));
 }
 
 /** Why the vaults may not show all the user's groups, or their latest key. */
@@ -81,7 +122,9 @@ function doubtOf({ home, mayLackGroups }: User, { homes, hasMore }: Survey, isAl
 export async function announce(user: User, groups: readonly Group[], replacing: Replacing | null): Promise<Untold> {
   const [ids, untold, { phrase }] = [groups.map(({ id }) => id), new Map<Hash, unknown>(), user.key];
   const tell = (group: Group) =>
-    group.announceKeys(replacing !== null).catch((error: unknown) => untold.set(group.id, error));
+    group
+      .announceKeys(replacing !== null && (replacing.namedIn?.includes(group.id) ?? true))
+      .catch((error: unknown) => untold.set(group.id, error));
   const atHomes = async () => {
     if (!replacing || !phrase) return deposit(user, groups.map(noteOf), ids).then(() => null);
     const found = await survey(user, phrase, true);
@@ -108,14 +151,19 @@ async function relistAll(
   isAllListed: boolean,
 ): Promise<void> {
   // The user gives up only a home that was called, and a page can call none but its own.
-  const kept = found.homes.filter(({ link, held }) => held || !isAllListed || link.addresses.length === 0);
+  const kept = found.homes.filter(
+    ({ link, hint, held }) => held || !isAllListed || (link.addresses.length === 0 && hint?.addresses.length),
+  );
   const homes = kept.flatMap(({ hint }) => (hint ? [noteOfHome(hint)] : []));
   const relistAt = async ({ link, held }: Home) => {
     if (!held) return;
     const isOwn = link.server === user.home?.server;
     const added = isOwn ? [...found.notes, ...groups.map(noteOf)] : [];
     const notes = [...held.notes, ...added].filter(({ kind }) => !isAllListed || kind !== "Home");
-    const lists = { ...condensed([...notes, ...homes], link.server), hasGap: !isAllListed && held.vault.gap !== null };
+    const lists: Lists = {
+      ...condensed([...notes, ...homes], link.server),
+      gap: !isAllListed && held.vault.gap ? "Unlisted" : null,
+    };
     await relist(user, phrase, link, held.vault, lists).catch((error: unknown) => {
       // A former home that blocks has taken the certificate and shown its list, and no device can add to that.
       if (isOwn || !(error instanceof Blocked)) throw error;
@@ -125,7 +173,7 @@ async function relistAll(
 }
 
 /** The first handle and the last word on each group and on each home but `own`, and the groups' ids. */
-function condensed(notes: readonly Note[], own: Key): Omit<Lists, "hasGap"> {
+function condensed(notes: readonly Note[], own: Key): Omit<Lists, "gap"> {
   const [homes, groups] = [new Map<Key, Note>(), new Map<Hash, Note>()];
   for (const note of notes) {
     if (note.kind === "Home" && note.value.server !== own) homes.set(note.value.server, note);
@@ -133,16 +181,4 @@ function condensed(notes: readonly Note[], own: Key): Omit<Lists, "hasGap"> {
   }
   const handle = notes.filter(({ kind }) => kind === "Handle").slice(0, 1);
   return { notes: [...handle, ...homes.values(), ...groups.values()], named: [...groups.keys()] };
-}
-
-/** Groups that are asked at once. */
-const GROUPS_AT_ONCE = 64;
-
-async function each<T>(groups: readonly Group[], call: (group: Group) => Promise<T>): Promise<T[]> {
-  const [results, left] = [new Array<T>(groups.length), groups.entries()];
-  const work = async () => {
-    for (const [at, group] of left) results[at] = await call(group);
-  };
-  await Promise.all(Array.from({ length: GROUPS_AT_ONCE }, work));
-  return results;
 }

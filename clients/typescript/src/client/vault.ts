@@ -47,17 +47,15 @@ export interface Survey {
 
 /** Reads every vault. If it `closes` them, each first gets the user's certificate, after which no earlier key adds to it. */
 export async function survey(user: User, phrase: Phrase, closes: boolean): Promise<Survey> {
-  const read = async (link: Link) => {
+  const read = async ({ link, hint }: Way) => {
+    if (hint && isUnread(hint)) throw new KeyError("PartialList");
     const held = await recall(user, phrase, link);
     if (!closes) return held;
-    await depositAt(user, link, [], []).catch((error: unknown) => {
-      // With no room, or for a blocked user, it takes the certificate all the same.
-      if (!(isDeclined(error, "Full") || error instanceof Blocked)) throw error;
-    });
+    await closeVault(user, link);
     return recall(user, phrase, link);
   };
   const ask = (way: Way): Promise<Home> =>
-    read(way.link).then(
+    read(way).then(
       (held) => ({ ...way, held, error: null }),
       (error: unknown) => ({ ...way, held: null, error }),
     );
@@ -65,7 +63,9 @@ export async function survey(user: User, phrase: Phrase, closes: boolean): Promi
   for (const asked: Home[] = []; ; ) {
     const notes = asked.flatMap(({ held }) => held?.notes ?? []);
     const hints = [...user.formerHomes, ...notes.flatMap((note) => (note.kind === "Home" ? [note.value] : []))];
-    const ways: Way[] = hints.filter(isValidHint).map((hint) => ({ hint, link: user.links.to(hint.server, [hint]) }));
+    const ways: Way[] = hints
+      .filter((hint) => isUnread(hint) || isValidHint(hint))
+      .map((hint) => ({ hint, link: user.links.to(hint.server, [hint]) }));
     if (user.home) ways.unshift({ link: user.home, hint: user.homeHint });
     const isNew = (way: Way) =>
       !asked.some((it) => (it.held ? it.link.server === way.link.server : nameOf(it) === nameOf(way)));
@@ -78,11 +78,28 @@ export async function survey(user: User, phrase: Phrase, closes: boolean): Promi
 /** One home may have been `asked` at several addresses. */
 function summed(asked: readonly Home[], notes: readonly Note[], hasMore: boolean): Survey {
   const homes = new Map<Hash, Home>();
-  for (const home of asked) if (home.held || !homes.has(home.link.server)) homes.set(home.link.server, home);
+  const worth = ({ held, hint }: Home) => (held ? 2 : Number(!(hint && isUnread(hint))));
+  for (const home of asked) {
+    const same = homes.get(home.link.server);
+    if (!same || worth(home) > worth(same)) homes.set(home.link.server, home);
+  }
   const [latest = null] = asked
     .flatMap(({ held }) => held?.keyring ?? [])
     .sort((a, b) => b.keys.number - a.keys.number);
   return { homes: [...homes.values()], notes, latest, hasMore };
+}
+
+/** A roster gives no address. */
+function isUnread({ addresses }: Hint): boolean {
+  return addresses.length === 0;
+}
+
+/** Has `home` take the user's certificate, and the homes that only a roster has named. */
+export async function closeVault(user: User, home: Link): Promise<void> {
+  await depositAt(user, home, user.formerHomes.filter(isUnread).map(noteOfHome), []).catch((error: unknown) => {
+    // With no room, or for a blocked user, it takes the certificate all the same.
+    if (!(isDeclined(error, "Full") || error instanceof Blocked)) throw error;
+  });
 }
 
 async function recall({ timeLimitMs }: User, phrase: Phrase, home: Link): Promise<Held> {
@@ -103,7 +120,8 @@ export async function deposit(user: User, notes: readonly Note[], named: readonl
 }
 
 export function depositAt(user: User, home: Link, notes: readonly Note[], named: readonly Hash[]): Promise<void> {
-  return change(user, home, { notes, named, hasGap: user.mayLackGroups }, (vault) => ({
+  const gap = user.mayLackGroups ? "Unlisted" : user.isFirstHome ? null : "Unknown";
+  return change(user, home, { notes, named, gap }, (vault) => ({
     kind: "Deposit",
     value: user.key.signed(hash.deposit, { home: home.server, vault }),
   }));
@@ -112,7 +130,7 @@ export function depositAt(user: User, home: Link, notes: readonly Note[], named:
 export interface Lists {
   readonly notes: readonly Note[];
   readonly named: readonly Hash[];
-  readonly hasGap: boolean;
+  readonly gap: "Unlisted" | "Unknown" | null;
 }
 
 /** Has `home` keep `lists` in place of all that is in `old`. */
@@ -132,7 +150,7 @@ async function change(user: User, home: Link, lists: Lists, request: (vault: Vau
     ...whole,
     notes: whole.notes.slice(0, LIMITS.vaultNotes),
     groups: lists.named.slice(0, LIMITS.vaultNotes),
-    gap: lists.hasGap || !fits ? { kind: "Unlisted" } : null,
+    gap: fits ? lists.gap && { kind: lists.gap } : { kind: "Unlisted" },
     residence: own && key.sign(hash.residence({ user: key.public, home: own.server })),
   };
   await soleCall(home, request(vault), "Done", user.timeLimitMs).catch((error: unknown) => {

@@ -22,6 +22,7 @@ const MESSAGES = {
   Outdated: "your home knows a later key of yours, or another recovery key; restore this device from your phrase",
   Exhausted: "the key has been replaced too often; make a new identity",
   PartialList: "the list of your groups may not be whole, and an earlier key still works in any that it lacks",
+  NobodyToTell: "this device has no home and no group to take a new key; name your home, or open a group",
 } as const;
 
 /** A phrase does not give the keys that were asked for. */

@@ -34,7 +34,7 @@ export type Sealed = Infer<typeof Sealed>;
 export const SealedMarkers = struct({ version: u64, bytes });
 
 /** Why a vault may lack some of its user's groups. */
-const Gap = variants({ Unlisted: {}, Restored: { value: u32 } });
+const Gap = variants({ Unlisted: {}, Restored: { value: u32 }, Unknown: {} });
 
 export const Vault = reshaped(
   struct({

@@ -1,5 +1,6 @@
 //! The user's keys in one group.
 
+mod poll;
 pub mod recovery;
 pub mod replacement;
 mod vaults;

@@ -35,14 +35,30 @@ impl Client {
         }
         let keyring =
             survey.latest().cloned().map_or_else(|| Keyring::restore(phrase, None), Ok)?;
-        Ok(caller.with_keys(keyring).with_groups(&[], survey.notes()))
+        let homes = survey.homes.iter().skip(caller.options().home.iter().len());
+        let client = caller.with_former_homes(homes.map(|it| it.hint.clone()).collect());
+        Ok(client.with_keys(keyring).with_groups(&[], survey.notes()))
+    }
+
+    /// The latest of the user's keys that this client or one of `groups` has. It takes the phrase, and
+    /// fails if none of them answers.
+    pub async fn latest_keys(&self, groups: &[Group]) -> Result<Keyring, Error> {
+        let (keyring, own) = (self.keyring(), self.keyring().keys().number);
+        let poll = self.poll(groups, own).await;
+        match poll.silent.into_iter().next() {
+            Some((_, error)) if poll.homes.is_empty() => Err(error),
+            _ if poll.highest > own => Ok(keyring.replacement(poll.highest - 1)?),
+            _ => Ok(keyring.clone()),
+        }
     }
 
     /// Has the home keep the user's certificate, their `handle`, their [former homes](Options::former_homes)
     /// and the way to `groups`, for [`Self::recover`]. Call it after registering, joining and founding.
     /// It only adds. Without a home or a recovery key it does nothing.
     pub async fn deposit(&self, handle: &str, groups: &[Group]) -> Result<(), Error> {
-        self.deposit_at_home(Some(handle), groups, Vec::new()).await
+        // A loss may take a later key from any of them, and this home may not have had the replacement.
+        let named = groups.iter().map(Group::id).filter(|_| self.keyring().keys().number > 0);
+        self.deposit_at_home(Some(handle), groups, named.collect()).await
     }
 
     /// After a change of home: has the [former ones](Options::former_homes) keep the way to this one,
@@ -58,7 +74,11 @@ impl Client {
                 told.err().filter(|it| !matches!(it, Error::NotRegistered { .. }))?,
             ))
         };
-        join_all(self.former_homes().map(tell)).await.into_iter().flatten().collect()
+        join_all(self.former_homes().filter(|it| !it.addresses.is_empty()).map(tell))
+            .await
+            .into_iter()
+            .flatten()
+            .collect()
     }
 
     /// Closes the user's account at their home, which frees `handle` and drops their vault. Their

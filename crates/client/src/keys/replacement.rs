@@ -3,17 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
-use futures::{StreamExt, stream};
-use guildhall_protocol::{Blocked, GroupId, Hint, KeyError, Note, Phrase, PublicKey, Refusal};
+use guildhall_protocol::{GroupId, Hint, KeyError, Note, Phrase, PublicKey};
 
+use super::poll::each;
 use super::vaults::{Held, Survey};
 use crate::client::Replacing;
 use crate::{Client, Error, Group, Recovered};
-
-/// Groups that are asked at once.
-const GROUPS_AT_ONCE: usize = 64;
-/// How far an authority is believed that the user's key has moved on. A liar could use the numbers up.
-const NUMBERS_BELIEVED: u32 = 1024;
 
 /// What [`Client::announce_keys`] could not do. A key is replaced everywhere only if it is empty.
 #[derive(Debug, Default, PartialEq)]
@@ -27,9 +22,9 @@ pub struct Untold {
 
 impl Client {
     /// A client with the next signing key, with `groups` and any others that the user's homes list. It takes
-    /// the [phrase](guildhall_protocol::Keyring::unlocked). Nothing changes until that client makes a request: store its
-    /// keyring, and then have it [announce](Self::announce_keys) that. Its groups take over the stores and outboxes.
-    /// It fails if no home and no group answers: another device would later choose the same key.
+    /// the [phrase](guildhall_protocol::Keyring::unlocked). Store its keyring, and then have it
+    /// [announce](Self::announce_keys) that. Its groups take over the stores and outboxes.
+    /// It fails unless a home or a group takes the key, since another device would later choose the same one.
     pub async fn replacement(&self, groups: &[Group]) -> Result<Recovered, Error> {
         self.next_client(groups, false).await
     }
@@ -46,27 +41,66 @@ impl Client {
         // A key must be replaced even while the home is down.
         let survey = self.survey(phrase, false).await;
         let Recovered { groups: all, .. } = self.clone().with_groups(groups, survey.notes());
-        // The stolen device may have a key of which neither this one nor a home has heard.
         let known = survey.latest().map_or(0, |it| it.keys().number).max(keyring.keys().number);
-        let (mut told, mut silent) = (Vec::new(), Vec::new());
-        for (group, number) in all.iter().zip(each(&all, later_number).await) {
-            match number {
-                Ok(number) => told.extend(number),
-                Err(error) => silent.push((group.id(), error)),
-            }
+        let poll = self.poll(&all, known).await;
+        let (own, mut former_homes) = (self.profile().home, self.options().former_homes.clone());
+        // The new key takes these out of the rosters, so from now on the vaults must name them.
+        let mut unread = BTreeSet::from_iter(poll.homes.values().flatten().copied());
+        unread
+            .retain(|it| !is_all_listed && survey.homes.iter().all(|home| home.hint.server != *it));
+        let may_have_moved = !unread.is_empty() || self.has_missed_a_move(&survey, is_all_listed);
+        former_homes
+            .retain(|it| !is_all_listed || survey.held().any(|(held, _)| held.server == it.server));
+        former_homes
+            .extend(unread.into_iter().map(|server| Hint { server, addresses: Vec::new() }));
+        let next =
+            self.with_keys(keyring.replacement(poll.highest)?).with_former_homes(former_homes);
+
+        let answering =
+            Vec::from_iter(all.iter().filter(|it| poll.homes.contains_key(&it.id())).cloned());
+        if let Err(refusal) = next.lodge_key(&survey, &answering).await {
+            let by_home = survey.homes.iter().find_map(|home| home.held.as_ref().err());
+            let silence = by_home.or(poll.silent.first().map(|(_, error)| error)).cloned();
+            return Err(refusal.or(silence).unwrap_or(KeyError::NobodyToTell.into()));
         }
-        let is_blind = told.is_empty() && survey.latest().is_none();
-        let by_home = survey.homes.iter().find_map(|home| home.held.as_ref().err());
-        if is_blind && let Some(error) = by_home.or(silent.first().map(|(_, error)| error)) {
-            return Err(error.clone());
-        }
-        let doubt = self.doubt(&survey, is_all_listed && !is_blind);
-        let believed = told.into_iter().filter(|it| it.saturating_sub(known) <= NUMBERS_BELIEVED);
-        let next = self.with_keys(keyring.replacement(believed.fold(known, u32::max))?);
-        next.replacing().get_or_init(|| Replacing { is_all_listed, doubt, silent });
+        let at_own = poll.homes.iter().filter(|(_, home)| **home == own).map(|(id, _)| *id);
+        let named_in = may_have_moved.then(|| at_own.collect());
+        let (doubt, silent) = (self.doubt(&survey, is_all_listed), poll.silent);
+        next.replacing().get_or_init(|| Replacing { is_all_listed, doubt, silent, named_in });
         let next = next.with_groups(&all, survey.notes());
         groups.iter().zip(&next.groups).for_each(|(old, new)| old.hand_on(new));
         Ok(next)
+    }
+
+    /// Has the homes take the client's certificate, and `groups` too unless its own home does. A key
+    /// follows from its number, so no device may hold one that a later replacement would not hear of.
+    async fn lodge_key(&self, survey: &Survey, groups: &[Group]) -> Result<(), Option<Error>> {
+        let mut answers = join_all(survey.held().map(|(hint, _)| self.close_vault(hint))).await;
+        let is_own = survey.held().next().map(|(hint, _)| hint.server) == self.profile().home;
+        if !(is_own && answers.first().is_some_and(Result::is_ok)) {
+            let groups = self.clone().with_groups(groups, Vec::new()).groups;
+            answers
+                .extend(each(&groups, Group::present_key).await.into_iter().map(|it| it.map(drop)));
+        }
+        match answers.iter().any(Result::is_ok) {
+            true => Ok(()),
+            false => Err(answers.into_iter().find_map(Result::err)),
+        }
+    }
+
+    /// Whether the user has a home of which this device did not know when it got its own.
+    fn has_missed_a_move(&self, survey: &Survey, is_all_listed: bool) -> bool {
+        let known = self.options().home.iter().chain(self.former_homes());
+        let known = Vec::from_iter(known.filter(|it| it.within_limits()).map(|it| it.server));
+        let mut kept = survey.homes.iter().filter(|it| !is_all_listed || it.held.is_ok());
+        kept.any(|it| !known.contains(&it.hint.server))
+    }
+
+    /// Whether the client of a [replacement](Self::replacement) names its home in `group`. After a change
+    /// of home on another device, which may be the user's or a thief's, it only keeps it where it was named.
+    pub fn names_home_in(&self, group: GroupId) -> bool {
+        let named_in = self.replacing().get().map(|it| it.named_in.as_ref());
+        named_in.is_some_and(|only| only.is_none_or(|it| it.contains(&group)))
     }
 
     /// Why the vaults may not show all the user's groups, or their latest key.
@@ -83,12 +117,12 @@ impl Client {
 
     /// Has the home and each of `groups` take a recovery key that was added, or a signing key that replaces
     /// the earlier ones. The client of a [replacement](Self::replacement) also tells every other group that the
-    /// user's homes list, and names its own home in them all. No other client changes a group's home.
+    /// user's homes list, and [names](Self::names_home_in) its own home. No other client changes a group's home.
     pub async fn announce_keys(&self, groups: &[Group]) -> Untold {
         let Some((replacing, phrase)) = self.replacing().get().zip(self.keyring().phrase()) else {
             let ids = groups.iter().map(Group::id).collect();
             let (home, groups) =
-                futures::join!(self.deposit_at_home(None, groups, ids), tell(groups, false));
+                futures::join!(self.deposit_at_home(None, groups, ids), self.tell(groups));
             return Untold { home: home.err(), groups };
         };
         let at_homes = async {
@@ -99,16 +133,26 @@ impl Client {
             let others = self.clone().with_groups(&[], notes).groups;
             let (relisted, untold) = futures::join!(
                 self.relist_all(phrase, &survey, groups, replacing.is_all_listed),
-                tell(&others, true)
+                self.tell(&others)
             );
             (self.doubt(&survey, replacing.is_all_listed).or(relisted.err()), untold)
         };
-        let ((home, others), mut untold) = futures::join!(at_homes, tell(groups, true));
+        let ((home, others), mut untold) = futures::join!(at_homes, self.tell(groups));
         untold.extend(others);
         // A group admits a key that it has long had just as it does a new one.
         let is_told = |id: &GroupId| untold.iter().all(|(other, _)| other != id);
         let late = replacing.silent.iter().find(|(id, _)| is_told(id)).map(|(_, it)| it.clone());
         Untold { home: home.or(replacing.doubt.clone()).or(late), groups: untold }
+    }
+
+    /// Those of `groups` that have not taken the keys.
+    async fn tell(&self, groups: &[Group]) -> Vec<(GroupId, Error)> {
+        let told = each(groups, |group| group.announce(self.names_home_in(group.id()))).await;
+        groups
+            .iter()
+            .zip(told)
+            .filter_map(|(group, told)| Some((group.id(), told.err()?)))
+            .collect()
     }
 
     /// Leaves one note of each thing in each vault, under the new key. Another home than the client's
@@ -160,29 +204,4 @@ fn condensed(notes: Vec<Note>, own: PublicKey) -> (Vec<Note>, Vec<GroupId>) {
     }
     let groups = ids.iter().map(|id| Note::Group { id: *id, hints: ways[id].clone() });
     (handle.into_iter().chain(homes.into_values().map(Note::Home)).chain(groups).collect(), ids)
-}
-
-/// The number of the user's key in `group` if that is later than the client's, and else 0. A deleted group has none.
-async fn later_number(group: &Group) -> Result<Option<u32>, Error> {
-    match group.present_key().await {
-        Err(Error::Refused(Refusal::WrongKey(number))) => Ok(Some(number)),
-        // Only a key that is news counts against a quota.
-        Ok(_) | Err(Error::OverQuota { .. }) => Ok(Some(0)),
-        Err(Error::Blocked { block, .. }) if block.what == Blocked::DeletedGroup => Ok(None),
-        Err(error) => Err(error),
-    }
-}
-
-/// Those of `groups` that have not taken their client's keys.
-async fn tell(groups: &[Group], names_home: bool) -> Vec<(GroupId, Error)> {
-    let told = groups.iter().zip(each(groups, |group| group.announce(names_home)).await);
-    told.filter_map(|(group, told)| Some((group.id(), told.err()?))).collect()
-}
-
-async fn each<'a, F: Future>(groups: &'a [Group], call: impl Fn(&'a Group) -> F) -> Vec<F::Output> {
-    let numbered = |(place, call): (usize, F)| async move { (place, call.await) };
-    let calls = Vec::from_iter(groups.iter().map(call).enumerate().map(numbered));
-    let ended: BTreeMap<_, _> =
-        stream::iter(calls).buffer_unordered(GROUPS_AT_ONCE).collect().await;
-    ended.into_values().collect()
 }

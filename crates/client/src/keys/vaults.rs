@@ -63,11 +63,8 @@ impl Client {
         let ask = async |hint: Hint| {
             let mut held = self.recall(phrase, &hint).await;
             if closes && held.is_ok() {
-                held = match self.deposit_at(&hint, Vec::new(), Vec::new()).await {
-                    // With no room, or for a blocked user, it takes the certificate all the same.
-                    Ok(()) | Err(Error::Full { .. } | Error::Blocked { .. }) => {
-                        self.recall(phrase, &hint).await
-                    }
+                held = match self.close_vault(&hint).await {
+                    Ok(()) => self.recall(phrase, &hint).await,
                     Err(error) => Err(error),
                 };
             }
@@ -76,7 +73,9 @@ impl Client {
         let mut survey = Survey::default();
         loop {
             let noted = survey.notes().into_iter().filter_map(|note| match note {
-                Note::Home(hint) => Some(hint).filter(Hint::within_limits),
+                Note::Home(hint) => {
+                    Some(hint).filter(|it| it.within_limits() || it.addresses.is_empty())
+                }
                 _ => None,
             });
             let own = self.options().home.iter().chain(self.former_homes()).cloned();
@@ -91,7 +90,12 @@ impl Client {
                 let mut homes = Vec::<Home>::new();
                 for home in survey.homes {
                     match homes.iter_mut().find(|it| it.hint.server == home.hint.server) {
-                        Some(same) if same.held.is_err() && home.held.is_ok() => *same = home,
+                        Some(same)
+                            if same.held.is_err()
+                                && (home.held.is_ok() || same.hint.addresses.is_empty()) =>
+                        {
+                            *same = home
+                        }
                         Some(_) => {}
                         None => homes.push(home),
                     }
@@ -102,7 +106,19 @@ impl Client {
         }
     }
 
+    /// Has `home` take the client's certificate, and the homes that only a roster has named.
+    pub(super) async fn close_vault(&self, home: &Hint) -> Result<(), Error> {
+        let unread = self.former_homes().filter(|it| it.addresses.is_empty());
+        match self.deposit_at(home, unread.cloned().map(Note::Home).collect(), Vec::new()).await {
+            // With no room, or for a blocked user, it takes the certificate all the same.
+            Err(Error::Full { .. } | Error::Blocked { .. }) => Ok(()),
+            answer => answer,
+        }
+    }
+
     async fn recall(&self, phrase: &Phrase, hint: &Hint) -> Result<Held, Error> {
+        // A roster gives no address.
+        hint.addresses.first().ok_or(KeyError::PartialList)?;
         let (key, home) = (phrase.recovery(), hint.server);
         let request = Request::Recall(key.sign(Recall { home, recovery: key.public() }));
         match self.call(&self.link(hint), &request).await {
@@ -137,6 +153,7 @@ impl Client {
         named: Vec<GroupId>,
     ) -> Result<(), Error> {
         let gap = self.options().may_lack_groups.then_some(Gap::Unlisted);
+        let gap = gap.or((!self.options().is_first_home).then_some(Gap::Unknown));
         let Some((vault, fits)) = self.vault_of(notes, named, gap) else { return Ok(()) };
         let deposit = self.key().sign(Deposit { home: home.server, vault });
         self.change_vault(home, &Request::Deposit(deposit)).await?;

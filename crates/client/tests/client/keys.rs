@@ -6,8 +6,8 @@ use guildhall_client::{Client, Environment, Error, Group, Link, Options, Recover
 use guildhall_host::{Lane, Route};
 use guildhall_protocol::limits::VAULT_NOTES_MAX;
 use guildhall_protocol::{
-    Ask, Content, Frame, GroupId, KeyError, Keyring, Operation, Policy, Problem, Provision,
-    Refusal, Request, SecretKey, Verdict, decode_message,
+    Ask, Content, Deposit, Frame, GroupId, KeyError, Keyring, Operation, Policy, Problem,
+    Provision, Refusal, Request, SealedMarkers, SecretKey, Vault, Verdict, decode_message,
 };
 use guildhall_testhost::{Node, run};
 use tokio::time::sleep;
@@ -278,9 +278,18 @@ fn a_group_that_is_listed_during_a_replacement_gets_the_key_too() {
         let laptop = Client::new(eve(), world.environment(), world.at_home());
         laptop.register("eve").await.unwrap();
         laptop.deposit("eve", &[]).await.unwrap();
-        let next = laptop.replacement(&[]).await.unwrap();
-        let stolen = world.victim(eve()).await;
-        stolen.client().deposit("eve", std::slice::from_ref(&stolen)).await.unwrap();
+        let slow = [laptop.found(&world.second, "Slow", Policy::Full).await.unwrap()];
+        world.each_replica(&world.second, Node::pause);
+        let meanwhile = async {
+            sleep(Duration::from_millis(500)).await;
+            let stolen = world.victim(eve()).await;
+            stolen.client().deposit("eve", std::slice::from_ref(&stolen)).await.unwrap();
+            world.each_replica(&world.second, Node::resume);
+            stolen
+        };
+        let (next, stolen) = futures::join!(laptop.replacement(&slow), meanwhile);
+        let next = next.unwrap();
+        assert_eq!(next.groups.len(), 1);
         assert_eq!(next.client.announce_keys(&next.groups).await, Untold::default());
         assert_eq!(stolen.snapshot().await.err(), wrong_key(1));
     });
@@ -380,7 +389,6 @@ fn a_group_that_answers_only_the_announcement_may_have_had_that_key() {
 }
 
 #[test]
-#[should_panic(expected = "K1112: both devices have the new key")]
 fn a_replacement_that_was_cut_off_before_its_announcement_leaves_no_working_key() {
     run(async {
         let world = Federation::new(Policy::Full).await;
@@ -390,4 +398,42 @@ fn a_replacement_that_was_cut_off_before_its_announcement_leaves_no_working_key(
         let read = phone.restore(group.state()).snapshot().await;
         assert!(read.is_err(), "K1112: both devices have the new key");
     });
+}
+
+#[test]
+fn a_replacement_that_was_cut_off_with_the_home_down_leaves_no_working_key() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let group = world.victim(eve()).await;
+        world.each_replica(&world.home, Node::pause);
+        let phone = group.client().replacement(std::slice::from_ref(&group)).await.unwrap();
+        world.each_replica(&world.home, Node::resume);
+        sleep(HOUR / 60).await;
+        assert_eq!(replace(&group).await.1, Untold::default());
+        assert_eq!(phone.groups[0].snapshot().await.err(), wrong_key(2));
+    });
+}
+
+#[test]
+fn a_vault_that_follows_a_closed_one_is_not_taken_for_whole() {
+    for is_begun_by_markers in [false, true] {
+        run(async move {
+            let world = Federation::new(Policy::Full).await;
+            let group = world.victim(eve()).await;
+            let client = group.client();
+            client.unregister("eve").await.unwrap();
+            client.register("eve").await.unwrap();
+            if is_begun_by_markers {
+                let markers = Some(SealedMarkers { version: 1, bytes: vec![0; 4016].into() });
+                let vault = Box::new(Vault { markers, ..eve().vault([]).unwrap() });
+                let deposit = eve().signing().sign(Deposit { home: world.home.server, vault });
+                let Environment { net, random, .. } = world.environment();
+                let (link, request) =
+                    (Link::new(&world.home, net, random), Request::Deposit(deposit));
+                link.call(Route::Client, Lane::Live, request.to_bytes()).await.unwrap();
+            }
+            client.deposit("eve", &[]).await.unwrap();
+            assert_eq!(replace(&group).await.1.home, Some(KeyError::PartialList.into()), "K1118");
+        });
+    }
 }

@@ -9,7 +9,7 @@ use guildhall_protocol::verify::VerifiedSnapshot;
 use guildhall_protocol::{Blocked, GroupId, Hint, Problem, Time};
 use serde_json::json;
 
-use super::keys::{KeyCommand, tell_former_homes};
+use super::keys::KeyCommand;
 use super::{saved, values};
 use crate::account::Account;
 use crate::failure::{Failure, Kind, Outcome};
@@ -158,6 +158,10 @@ async fn settle(account: &mut Account, home: Option<Home>, token: Option<String>
     if let Some(former) = &former {
         keep_as_source(account, &client, former)?;
     }
+    let keys = account.keys()?;
+    if former.is_none() && keys.reach.former_homes.is_empty() && keys.keyring.keys().number == 0 {
+        account.as_newcomer();
+    }
     account.store.move_home(home.as_ref())?;
     let mut groups =
         BTreeMap::from_iter(account.joins().groups()?.into_iter().map(|id| (id, None)));
@@ -174,7 +178,6 @@ async fn settle(account: &mut Account, home: Option<Home>, token: Option<String>
         missed = Some(failure);
     }
     account.deposit().await;
-    tell_former_homes(account).await?;
     match missed {
         None => {
             let (value, line) = describe_home(home);

@@ -65,7 +65,7 @@ impl KeyCommand {
             Self::Replace { all_listed } => replace(account, all_listed).await?,
             Self::Sync => {
                 let synced = sync(account).await;
-                tell_former_homes(account).await.and(synced)?;
+                account.tell_former_homes().await.and(synced)?;
                 if account.keys()?.reach.is_unfinished {
                     let cause = "your last replacement may have left an earlier key working";
                     return Err(Failure::new(Kind::PartlyDone, cause).next("guildhall key replace"));
@@ -90,7 +90,7 @@ async fn show_phrase(account: &mut Account) -> Outcome {
         // Each group keeps the first that it hears of, so a second device must not spread another.
         if let Some(home) = account.store.home()?
             && let Err(Error::Keys(KeyError::Outdated)) =
-                account.client(None)?.deposit(&home.handle, &[]).await
+                account.as_newcomer().client(None)?.deposit(&home.handle, &[]).await
         {
             account.store.update_keys(|_| Ok(old))?;
             return Err(Failure::from(Error::from(KeyError::OtherRecovery)).next(
@@ -141,13 +141,12 @@ async fn restore(account: &mut Account, home: Option<Hint>) -> Outcome<String> {
     account.store.move_home(home.map(|server| Home { server, handle }).as_ref())?;
     if client.options().home.is_none() {
         account.output.warn("without a home, only this profile's groups are known: name it, or open each other one with `guildhall group show ID --server SERVER`");
-        // The present key is the one before that which would replace it.
-        let next = client.replacement(&account.saved_groups(&client)?).await?.client;
-        if let Some(before) = next.keyring().keys().number.checked_sub(2) {
-            keep(account, &client.keyring().replacement(before).map_err(Error::from)?)?;
-        }
+        keep(account, &client.latest_keys(&account.saved_groups(&client)?).await?)?;
     } else {
-        account.store.update_reach(|reach| reach.may_lack_groups = false)?;
+        account.store.update_reach(|reach| {
+            reach.may_lack_groups = false;
+            reach.add_former_homes(&client.options().former_homes);
+        })?;
     }
     find(account, groups).await.map(|()| format!("Restored {}", client.user()))
 }
@@ -196,6 +195,7 @@ async fn replace(account: &mut Account, all_listed: bool) -> Outcome<String> {
     })?;
     account.store.update_reach(|reach| {
         reach.is_unfinished = true;
+        reach.add_former_homes(&client.options().former_homes);
         saved.iter().for_each(|group| _ = reach.forgotten.remove(&group.id()));
     })?;
     keep(account, client.keyring())?;
@@ -213,6 +213,10 @@ async fn replace(account: &mut Account, all_listed: bool) -> Outcome<String> {
         groups.retain(|group| group.id() != id);
     }
     let count = groups.len();
+    let names_home = groups.iter().all(|group| client.names_home_in(group.id()));
+    if has_home && !names_home {
+        account.output.warn("another device has changed your home, so some of your groups may now name none; say which it is: guildhall home change SERVER");
+    }
     // `key sync` could not find a group that was listed only just now.
     if doubt.is_none() && untold.groups.iter().all(|(id, _)| groups.iter().any(|it| it.id() == *id))
     {
@@ -235,6 +239,7 @@ async fn replace(account: &mut Account, all_listed: bool) -> Outcome<String> {
     let found = if told.is_ok() { find(account, groups).await } else { told };
     doubt.map_or(found, |error| Err(in_doubt(error)))?;
     let scope = match &client.options().home {
+        Some(_) if !names_home => String::new(),
         Some(home) => format!(", your home in all your groups is {:.12}", home.server),
         None => " in this profile's groups".into(),
     };
@@ -274,18 +279,6 @@ async fn sync(account: &mut Account) -> Outcome {
     let by_home = untold.home.take_if(|error| *error == KeyError::Outdated.into());
     let rest = report(account, &groups, untold);
     by_group.or(by_home).map_or(rest, |error| Err(error.into()))
-}
-
-/// Until a former home has the way to this one, a replacement from there misses what is listed here.
-pub async fn tell_former_homes(account: &Account) -> Outcome {
-    for (server, error) in account.client(None)?.tell_former_homes().await {
-        account.output.warn(format_args!(
-            "your former home {server:.12} was not told: {}; so that your other devices find all \
-             your groups, run `guildhall key sync` here later, or on each: guildhall key restore SERVER",
-            Failure::from(error).cause
-        ));
-    }
-    Ok(())
 }
 
 fn report(account: &mut Account, groups: &[Group], untold: Untold) -> Outcome {

@@ -99,7 +99,7 @@ fn a_new_device_with_no_home_does_not_take_the_stolen_key_for_a_new_one() {
     let device = bob.world.user("new");
     device.with(&bob.phrase, "key restore", 0);
     assert!(!bob.is_misled(&device, &bob.laptop), "K756: the stolen laptop still writes");
-    device.with(&bob.phrase, "key replace --all-listed", Kind::PartlyDone as i32);
+    device.with(&bob.phrase, "key replace --all-listed", Kind::Refused as i32);
     (0..2).for_each(|_| drop(bob.laptop.with(&bob.phrase, "key replace", 0)));
     let id = bob.ada.column("group list", "group")[0].as_str().unwrap().to_owned();
     device.fails(
@@ -285,7 +285,6 @@ fn key_sync_tells_a_former_home_of_a_move_that_it_missed() {
 }
 
 #[test]
-#[should_panic(expected = "K1113: the stolen phone still writes")]
 fn a_move_that_the_former_home_missed_hides_no_group() {
     assert!(!is_misled_by_an_untold_move("send Guild hi"), "K1113: the stolen phone still writes");
 }
@@ -309,7 +308,6 @@ fn a_loss_at_a_home_that_is_the_authority_brings_no_key_back() {
 }
 
 #[test]
-#[should_panic(expected = "K1116: the old key has joined")]
 fn a_key_that_came_by_a_join_keeps_the_old_one_out_of_that_server() {
     let bob = Bob::new();
     let thief = bob.laptop.copied(&bob.world, "thief");
@@ -318,4 +316,74 @@ fn a_key_that_came_by_a_join_keeps_the_old_one_out_of_that_server() {
     bob.ada.ok(&format!("group create Other --server {}", bob.server.hint));
     let (code, ..) = thief.run(&format!("join {}", bob.ada.invite("Other")), b"");
     assert!(code != 0, "K1116: the old key has joined");
+}
+
+#[test]
+fn a_group_that_no_home_lists_takes_the_key_from_its_server() {
+    let bob = Bob::new();
+    let phone = bob.world.user("phone");
+    phone.with(&bob.phrase, "key restore", 0);
+    phone.ok(&format!("join {} --as bob", bob.link));
+    bob.laptop.ok(&format!("group create Own --server {}", bob.server.hint));
+    bob.laptop.with(&bob.phrase, "key replace", 0);
+    assert!(is_shut_out(&phone), "K1116: the server keeps the key from its other group");
+}
+
+#[test]
+fn a_replacement_that_nobody_can_take_leaves_the_device_no_new_key() {
+    let bob = Bob::new();
+    let phone = bob.world.user("phone");
+    phone.with(&bob.phrase, "key restore", 0);
+    phone.run("key replace", bob.phrase.as_bytes());
+    bob.laptop.ok(&format!("join {}", bob.link));
+    bob.laptop.with(&bob.phrase, "key replace", 0);
+    let (_, _, errors) = phone.run(&format!("join {} --as bob", bob.link), b"");
+    assert!(errors.contains("has been replaced"), "K1112: the phone has the new key: {errors}");
+}
+
+#[test]
+fn a_home_that_only_a_roster_names_holds_up_every_replacement() {
+    let mut bob = Bob::new();
+    bob.laptop.ok(&format!("join {}", bob.link));
+    let (phone, next) = (bob.laptop.copied(&bob.world, "phone"), bob.world.server("den", 1));
+    stop_all(&mut bob.home, Signal::TERM);
+    phone.ok(&format!("--timeout 5s home change {}", next.hint));
+    start(&mut bob.home);
+    // The first takes that home out of the roster.
+    let tablet = bob.laptop.copied(&bob.world, "tablet");
+    for device in [&bob.laptop, &tablet] {
+        let errors = device.with(&bob.phrase, "key replace", Kind::PartlyDone as i32);
+        assert!(errors.contains("--all-listed"), "K1113: {errors}");
+    }
+    tablet.with(&bob.phrase, "key replace --all-listed", 0);
+    tablet.with(&bob.phrase, "key replace", 0);
+}
+
+#[test]
+fn a_replacement_on_another_device_names_no_home_that_the_user_has_left() {
+    let bob = Bob::new();
+    bob.laptop.ok(&format!("join {}", bob.link));
+    let (phone, next) = (bob.laptop.copied(&bob.world, "phone"), bob.world.server("den", 1));
+    bob.laptop.ok(&format!("home change {}", next.hint));
+    for _ in 0..2 {
+        let warning = phone.with(&bob.phrase, "key replace", 0);
+        assert!(bob.home_in_roster().is_null(), "K904: the group names a home");
+        assert!(warning.contains("home change"), "{warning}");
+    }
+}
+
+#[test]
+fn a_new_account_brings_the_key_back_after_a_loss() {
+    let mut bob = Bob::new();
+    bob.laptop.ok(&format!("join {}", bob.link));
+    let (thief, config) = (bob.laptop.copied(&bob.world, "thief"), config(&bob.server));
+    bob.ada.ok(&format!("backup kept {config}"));
+    bob.laptop.with(&bob.phrase, "key replace", 0);
+    bob.laptop.with(&bob.phrase, "--phrase unregister", 0);
+    bob.laptop.ok(&format!("register {} robert", bob.home.hint));
+    destroy(&mut bob.server);
+    bob.ada.ok(&format!("restore kept {config} --replica 0"));
+    start(&mut bob.server);
+    bob.ada.ok(&format!("server reopen {config} --anyway"));
+    assert!(is_shut_out(&thief), "K1115: the old key is back");
 }

@@ -90,7 +90,7 @@ fn lay_out(
     // The cuts may have fallen between two logs that a ruling was passing through.
     view.take_users_rulings(&first.view);
     view.hold_backup(&mut Changes::default());
-    view.vaults.mark_restored();
+    view.mark_vaults_restored();
     // A replica that lacks a group must not join one that has it from a sound copy of this backup.
     let name =
         hash(Tag::Server, &("restored", label.name, part.log, &part.lost_groups, &part.lost_files));

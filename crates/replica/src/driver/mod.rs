@@ -138,7 +138,7 @@ pub fn apply_loss(view: &mut View, revision: u64, changes: &mut Changes) {
         view.drop_unfinished_copies(changes);
     }
     if revision > 1 {
-        view.vaults.mark_restored();
+        view.mark_vaults_restored();
     }
 }
 

@@ -14,7 +14,7 @@ const LONG_CHAINS_BYTES_MAX: u64 = 128 << 20;
 /// The parts of the memory for chains that are not filed, and for accounts.
 const UNFILED_DIVISOR: u64 = 32;
 const ACCOUNTS_DIVISOR: u64 = 16;
-const RULING_BYTES: u64 = 256;
+const RULING_BYTES: u64 = 656;
 /// With this much memory for each, a user's groups take about a quarter of the room for chains of
 /// medium length. Each of three replicas lets them bring so many.
 const INTRODUCTION_BYTES: u64 = 4 << 20;
