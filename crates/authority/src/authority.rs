@@ -13,6 +13,7 @@ use tokio::sync::{OnceCell, watch};
 use tokio::time::Instant;
 
 use crate::assemblies::Assemblies;
+use crate::moment::Moment;
 use crate::openings::Openings;
 use crate::promises::Promises;
 use crate::proposed::Proposed;
@@ -23,13 +24,11 @@ use crate::vouches::Vouches;
 /// Bytes of the writes that one replica has in one log at once. A group may have half.
 const LOG_PLACES: usize = 4 << 20;
 
-/// How long a witness's answer lets a group with a standby be served: six polls.
-const LEASE: Duration = Duration::from_secs(20);
 /// Longer than from one failed poll to the next.
 const SILENCE_KEPT: Duration = Duration::from_secs(60);
 
 /// When it was asked for, and the answer.
-type OwnVouch = (Instant, Arc<OnceCell<Option<Arc<VouchTree>>>>);
+type OwnVouch = (Moment, Arc<OnceCell<Option<Arc<VouchTree>>>>);
 type Windows = HashMap<(GroupId, Load), Turns<Source>>;
 
 /// One replica, as the authority of the groups that its server governs.
@@ -43,9 +42,7 @@ pub struct Authority {
     pub(crate) vouches: Vouches,
     /// What this replica has lately asked for by itself.
     pub(crate) own_vouches: Mutex<BTreeMap<Hint, OwnVouch>>,
-    /// The witnesses that have given any replica a vouch.
-    pub(crate) answers: Recent,
-    /// Those that this replica has asked for one in vain.
+    /// The witnesses that this replica has asked for a vouch in vain.
     pub(crate) silences: Recent,
     /// Since when other servers' polls can be answered.
     pub(crate) listens_since: OnceLock<Instant>,
@@ -77,7 +74,6 @@ impl Authority {
             under_way: UnderWay::default(),
             vouches: Vouches::default(),
             own_vouches: Mutex::default(),
-            answers: Recent::new(LEASE),
             silences: Recent::new(SILENCE_KEPT),
             listens_since: OnceLock::new(),
             promises: Promises::default(),

@@ -34,7 +34,12 @@ pub struct Filed {
 impl Filed {
     /// Whether that server would show `chain` to the next who asks.
     pub fn has(&self, chain: &Chain) -> bool {
-        self.last == chain.last() || self.rivals.contains(&chain.last())
+        self.follows(chain) || self.rivals.contains(&chain.last())
+    }
+
+    /// Whether `chain` is that server's own branch, so that no earlier tenure commits there.
+    pub fn follows(&self, chain: &Chain) -> bool {
+        self.last == chain.last()
     }
 }
 

@@ -123,7 +123,7 @@ impl Authority {
             ReplicaRequest::Checked { tenure, attempt, extent, lent } => {
                 handoff::take_checked(&self.tenure(tenure), attempt, extent, lent).await?
             }
-            ReplicaRequest::Vouch { vouch, leaves } => self.take_vouch(vouch, leaves),
+            ReplicaRequest::Vouch { vouch, leaves, asked } => self.take_vouch(vouch, leaves, asked),
             ReplicaRequest::HasInquired { log } => {
                 let has_ended =
                     self.inquiries.get(usize::from(log)).is_some_and(|it| it.has_ended());

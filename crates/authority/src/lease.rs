@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use guildhall_flow::UPKEEP_PERIOD;
+use guildhall_flow::{LEASE, UPKEEP_PERIOD};
 use guildhall_machine::{Command, Group, HomeStep};
 use guildhall_protocol::{GroupId, Hint, Problem};
 use guildhall_replica::{Answer, Shard};
@@ -46,8 +46,8 @@ impl Authority {
         }
         // A server that has rescued the group answers too, but without its chain.
         let has_vouched = |hint: &&Hint| {
-            self.answers.is_recent(hint)
-                && self.vouches.staple(&hint.server, &group.tenure.chain).is_some()
+            let asked = self.vouches.asked(&hint.server, &group.tenure.chain);
+            asked.is_some_and(|it| it.age(&self.replica.host) < LEASE)
         };
         let lessors = self.lessors(group);
         if lessors.iter().any(has_vouched) { Vec::new() } else { lessors }
@@ -58,7 +58,7 @@ impl Authority {
     pub(crate) fn first_witness<'a>(&'a self, shard: &'a Shard) -> impl Future<Output = ()> + 'a {
         let witnesses = self.all_lessors();
         let waits = move || {
-            !witnesses.iter().any(|hint| self.answers.is_recent(hint))
+            !witnesses.iter().any(|hint| self.vouches.hint(&hint.server).is_some())
                 && shard.view().groups.values().any(|group| !self.awaited_by(group).is_empty())
         };
         async move {

@@ -19,6 +19,7 @@ mod handoff;
 mod lease;
 mod local_tenure;
 mod lost_keys;
+mod moment;
 mod openings;
 mod outage;
 mod outcomes;

@@ -30,7 +30,7 @@ pub async fn finish_loss(authority: Arc<Authority>, group: GroupId) {
     loop {
         let filed = authority.replica.shard(group).view().filed_loss(group).cloned();
         if let Some(chain) = &filed {
-            authority.begin_stored_loss(chain).await;
+            authority.begin_filed_loss(chain).await;
         }
         sleep(SWEEP_PERIOD).await;
         let Some(stored) = authority.stored_loss(group).filter(|_| filed.is_none()) else {

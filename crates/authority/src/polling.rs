@@ -12,7 +12,7 @@ use guildhall_flow::CALL_LIMIT;
 use guildhall_host::{Lane, Task};
 use guildhall_machine::{Phase, View};
 use guildhall_protocol::limits::VOUCHED_SERVERS_MAX;
-use guildhall_protocol::{Chain, Frame, Hash, Hint, Request, Signed, Tick, Vouch, VouchTree};
+use guildhall_protocol::{Chain, Frame, Hash, Hint, Request, Signed, Tick, Time, Vouch, VouchTree};
 use guildhall_replica::Shard;
 use guildhall_replica::peer::{PeerFrame, ReplicaRequest, ask_replica};
 use tokio::sync::watch;
@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::Authority;
 use crate::comparing::Comparisons;
+use crate::moment::Moment;
 use crate::peers::Peer;
 use crate::rollback::{hold_if_lost, keep_ticking, signed_tick};
 use crate::witnesses::{has_governed, possible_rivals, predecessor_of, witnesses_of};
@@ -178,6 +179,7 @@ impl Authority {
         let others = BTreeSet::from_iter(servers.filter(|server| *server != own));
         let servers = [own].into_iter().chain(others).take(VOUCHED_SERVERS_MAX).collect();
         let request = Request::Vouch { servers, root: held.root(), tick };
+        let (moment, asked) = (Moment::now(&self.replica.host), self.replica.shards[0].log.now());
         let answer = timeout(limit, self.call_home(link, Lane::Live, &request)).await;
         let Ok(Some(Frame::Vouch { vouch, leaves, ticks, is_time_in_doubt })) = answer else {
             self.silences.note(hint.server);
@@ -192,12 +194,11 @@ impl Authority {
             self.replica.shards.iter().for_each(|shard| shard.log.hear_witness(vouch.value.time));
         }
         let vouch = (hint.clone(), vouch);
-        let tree = self.vouches.keep(vouch.clone(), leaves.clone())?;
-        self.answers.note(hint.server);
+        let tree = self.vouches.keep(vouch.clone(), leaves.clone(), moment)?;
         let (replica, shared) = (self.replica.clone(), tree.clone());
         self.replica.spawn(async move {
             let share = async |fellow, leaves| {
-                let request = ReplicaRequest::Vouch { vouch: vouch.clone(), leaves };
+                let request = ReplicaRequest::Vouch { vouch: vouch.clone(), leaves, asked };
                 ask_replica(&replica.host, &replica.config, fellow, &request).await
             };
             let share = async |fellow| {
@@ -215,12 +216,11 @@ impl Authority {
         &self,
         vouch: (Hint, Signed<Vouch>),
         leaves: Option<Vec<Hash>>,
+        asked: Time,
     ) -> PeerFrame {
-        let witness = vouch.0.server;
-        if self.vouches.keep(vouch, leaves).is_none() {
-            return PeerFrame::No;
-        }
-        self.answers.note(witness);
-        PeerFrame::Yes
+        // It may have waited for a replica that was paused. Both times are in whole seconds.
+        let age_s = self.replica.shards[0].log.latest_time().abs_diff(asked);
+        let asked = Moment::ago(&self.replica.host, Duration::from_secs(u64::from(age_s) + 1));
+        self.vouches.keep(vouch, leaves, asked).map_or(PeerFrame::No, |_| PeerFrame::Yes)
     }
 }

@@ -4,6 +4,8 @@
 //! only then shows it, so its log decides between two attempts and no crash loses one. The tenure begins
 //! once another server is known to have filed the record, in this call or [later](crate::comparing).
 
+mod lease_end;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -210,6 +212,12 @@ impl Authority {
         Run { authority: self, caller, witnesses: Mutex::default() }.reopen(group).await;
     }
 
+    /// Goes on by the stored loss that ends `chain`, which is filed.
+    pub(crate) async fn begin_filed_loss(self: &Arc<Self>, chain: &Arc<Chain>) {
+        let run = Run { authority: self, caller: Caller::Operator, witnesses: Mutex::default() };
+        run.begin(chain).await;
+    }
+
     /// Whether an earlier reopening of this server's has stopped `group`, which goes on above it unasked.
     /// With no witness nothing could have shown that one sooner, and the operator has given it up already.
     pub(crate) fn will_outrank(&self, group: GroupId) -> bool {
@@ -324,7 +332,7 @@ impl Run<'_> {
         {
             return Some(Reopening::NoAnswer);
         }
-        Some(authority.begin_stored_loss(&chain).await)
+        Some(self.begin(&chain).await)
     }
 
     /// The chain of the stored loss, if another server is known to have filed it.
@@ -431,10 +439,7 @@ impl Run<'_> {
 
     /// Whether any other server files the loss that ends `chain`.
     async fn show(&self, copy: &Group, chain: &Arc<Chain>) -> bool {
-        let (known, before) =
-            (Known::from(chain.clone()), self.authority.replica.known(chain.group()));
-        let given_up = before.as_ref().and_then(|it| it.hint());
-        let witnesses = self.witnesses_of(copy, possible_rivals(copy, None).chain(given_up));
+        let (known, witnesses) = (Known::from(chain.clone()), self.audience(copy));
         let mut answers = FuturesUnordered::new();
         for witness in &witnesses {
             answers.push(self.call(witness, &known));
@@ -445,6 +450,13 @@ impl Run<'_> {
             }
         }
         false
+    }
+
+    /// The servers that are shown the loss by which `copy` goes on.
+    fn audience(&self, copy: &Group) -> Vec<Arc<Witness>> {
+        let before = self.authority.replica.known(copy.id().group);
+        let given_up = before.as_ref().and_then(|it| it.hint());
+        self.witnesses_of(copy, possible_rivals(copy, None).chain(given_up))
     }
 
     /// The servers that `copy` names, and `more`.

@@ -6,6 +6,8 @@ use std::sync::Arc;
 use guildhall_protocol::{Chain, Hash, Hint, PublicKey, Signed, Staple, Tagged, Vouch, VouchTree};
 use parking_lot::RwLock;
 
+use crate::moment::Moment;
+
 /// Long after any reader would take a vouch. Until then its leaves spare a witness the sending.
 const FORGOTTEN_AFTER_S: u32 = 60;
 
@@ -13,8 +15,8 @@ const FORGOTTEN_AFTER_S: u32 = 60;
 /// Anyone can be a witness, and vouch for groups that it has made up.
 const LEAVES_MAX: usize = 500_000;
 
-/// With where it was fetched.
-type Held = (Signed<Vouch>, Arc<VouchTree>, Hint);
+/// With where it was fetched, and when it was asked for.
+type Held = (Signed<Vouch>, Arc<VouchTree>, Hint, Moment);
 
 #[derive(Default)]
 pub struct Vouches(RwLock<HashMap<PublicKey, Held>>);
@@ -22,12 +24,12 @@ pub struct Vouches(RwLock<HashMap<PublicKey, Held>>);
 impl Vouches {
     /// What `witness` last vouched for.
     pub fn tree(&self, witness: &PublicKey) -> Arc<VouchTree> {
-        self.0.read().get(witness).map(|(_, tree, _)| tree.clone()).unwrap_or_default()
+        self.0.read().get(witness).map(|(_, tree, ..)| tree.clone()).unwrap_or_default()
     }
 
     /// Where `witness` has lately answered.
     pub fn hint(&self, witness: &PublicKey) -> Option<Hint> {
-        self.0.read().get(witness).map(|(.., hint)| hint.clone())
+        self.0.read().get(witness).map(|(_, _, hint, _)| hint.clone())
     }
 
     /// Keeps a verified `vouch`, and returns its tree. `None` if neither `leaves` nor the last
@@ -36,6 +38,7 @@ impl Vouches {
         &self,
         (hint, vouch): (Hint, Signed<Vouch>),
         leaves: Option<Vec<Hash>>,
+        asked: Moment,
     ) -> Option<Arc<VouchTree>> {
         let Vouch { witness, root, .. } = vouch.value;
         if leaves.as_ref().is_some_and(|leaves| !self.has_room(leaves.len())) {
@@ -43,14 +46,14 @@ impl Vouches {
         }
         let tree = leaves.map_or_else(|| self.tree(&witness), |it| Arc::new(VouchTree::new(it)));
         (tree.root() == root).then(|| {
-            self.0.write().insert(witness, (vouch, tree.clone(), hint));
+            self.0.write().insert(witness, (vouch, tree.clone(), hint, asked));
             tree
         })
     }
 
     fn has_room(&self, leaves: usize) -> bool {
         let held = self.0.read();
-        let all: usize = held.values().map(|(_, tree, _)| tree.leaves().len()).sum();
+        let all: usize = held.values().map(|(_, tree, ..)| tree.leaves().len()).sum();
         all + leaves <= LEAVES_MAX || leaves * held.len() <= LEAVES_MAX
     }
 
@@ -59,11 +62,18 @@ impl Vouches {
         self.0.write().retain(|_, (it, ..)| it.value.time.abs_diff(now) < FORGOTTEN_AFTER_S);
     }
 
-    /// The record before the last serves until the witness has been told of a handoff.
     pub fn staple(&self, witness: &PublicKey, chain: &Chain) -> Option<Staple> {
-        let held = self.0.read();
-        let (vouch, tree, _) = held.get(witness)?;
-        let before = || tree.staple(vouch, chain.records().iter().nth_back(1)?.digest());
-        tree.staple(vouch, chain.last()).or_else(before)
+        staple(self.0.read().get(witness)?, chain)
     }
+
+    /// When `witness` was last asked, if it then vouched for `chain`.
+    pub fn asked(&self, witness: &PublicKey, chain: &Chain) -> Option<Moment> {
+        self.0.read().get(witness).filter(|it| staple(it, chain).is_some()).map(|(.., at)| *at)
+    }
+}
+
+/// The record before the last serves until the witness has been told of a handoff.
+fn staple((vouch, tree, ..): &Held, chain: &Chain) -> Option<Staple> {
+    let before = || tree.staple(vouch, chain.records().iter().nth_back(1)?.digest());
+    tree.staple(vouch, chain.last()).or_else(before)
 }

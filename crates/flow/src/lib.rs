@@ -12,7 +12,9 @@ mod window;
 
 pub use backoff::{backoff, backoff_limit};
 pub use bulk_window::{BulkWindow, FRAGMENT_BYTES_MIN};
-pub use periods::{CALL_LIMIT, RETRY_MAX, SWEEP_PERIOD, UPKEEP_PERIOD, WAIT_LIMIT};
+pub use periods::{
+    CALL_LIMIT, LEASE, LEASE_END, RETRY_MAX, SWEEP_PERIOD, UPKEEP_PERIOD, WAIT_LIMIT,
+};
 pub use quotas::{Quota, Quotas};
 pub use rtt::{Rtt, TIMEOUT_MIN};
 pub use tallies::Tallies;

@@ -154,7 +154,11 @@ pub enum ReplicaRequest {
     /// By a backup: a cut of one of so many logs, as a difference from an earlier one.
     Cut { log: u8, logs: u8, since: Option<u64> },
     /// Keep this vouch. `No` says that the replica lacks its leaves.
-    Vouch { vouch: (guildhall_protocol::Hint, Signed<Vouch>), leaves: Option<Vec<Hash>> },
+    Vouch {
+        vouch: (guildhall_protocol::Hint, Signed<Vouch>),
+        leaves: Option<Vec<Hash>>,
+        asked: Time,
+    },
 }
 
 /// The answer to a [`PeerRequest`] or a [`ReplicaRequest`], unless that is a redirect or a problem.

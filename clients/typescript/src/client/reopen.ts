@@ -27,6 +27,9 @@ import type { GroupParts } from "./session.js";
 import { soleCall } from "./sole-call.js";
 import { never } from "./timing.js";
 
+/** How long a server may wait, after an order, until the one that it replaces can confirm nothing more. */
+const LEASE_END_MS = 12_000;
+
 export async function reopen(parts: GroupParts, server?: Named, choice = choiceOf(parts, server)): Promise<Tenure> {
   if (server) parts.directory.expect(0, [server]);
   try {
@@ -62,7 +65,7 @@ export async function orderLoss(
   // The order goes to one replica alone, so this finds one that answers. A handoff's target may not know the chain.
   const ping = { kind: "Chain", group: chain.group, known: chain.records.length, last: null } as const;
   await soleCall(link, ping, "Chain", user.timeLimitMs).catch(() => {});
-  const { value } = await soleCall(link, request, "Chain", user.timeLimitMs).catch((error: unknown) => {
+  const { value } = await soleCall(link, request, "Chain", user.timeLimitMs + LEASE_END_MS).catch((error: unknown) => {
     // No witness has answered the server, which keeps the order for its operator.
     throw isDeclined(error, "Stopped") ? new Stopped() : error;
   });

@@ -17,6 +17,7 @@ use guildhall_replica::Shard;
 use guildhall_replica::peer::{ReplicaRequest, all_replicas_say};
 use tokio::time::{Instant, timeout_at};
 
+use crate::moment::Moment;
 use crate::peers::Peer;
 use crate::rollback::WITNESS_WAIT;
 use crate::witnesses::witnesses_of;
@@ -46,7 +47,7 @@ pub async fn inquire(authority: Arc<Authority>, shard: Shard) {
 }
 
 impl Authority {
-    /// What `witness` vouches for. One call serves all groups, until [`Self::forget_old_answers`].
+    /// What `witness` vouches for. One call serves all groups for a few seconds.
     pub(crate) async fn own_vouch(&self, witness: &Hint) -> Option<Arc<VouchTree>> {
         let fetch = async || {
             let link = Peer::new(&self.replica, witness);
@@ -55,15 +56,18 @@ impl Authority {
             link.close();
             tree
         };
-        let new = || (Instant::now(), Arc::default());
-        let (_, answer) =
-            self.own_vouches.lock().entry(witness.clone()).or_insert_with(new).clone();
+        let answer = {
+            let (host, mut own) = (&self.replica.host, self.own_vouches.lock());
+            if own.get(witness).is_none_or(|(asked, _)| asked.age(host) >= LISTENING) {
+                own.insert(witness.clone(), (Moment::now(host), Arc::default()));
+            }
+            own[witness].1.clone()
+        };
         answer.get_or_init(fetch).await.clone()
     }
 
     pub(crate) fn forget_old_answers(&self) {
-        self.own_vouches.lock().retain(|_, (asked, _)| asked.elapsed() < LISTENING);
-        self.answers.forget_old();
+        self.own_vouches.lock().retain(|_, (asked, _)| asked.age(&self.replica.host) < LISTENING);
         self.silences.forget_old();
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use guildhall_flow::{WAIT_LIMIT, backoff};
+use guildhall_flow::{LEASE_END, WAIT_LIMIT, backoff};
 use guildhall_host::{Lane, Route};
 use guildhall_link::{Hedge, Link, decode_frame};
 use guildhall_protocol::verify::Lie;
@@ -151,7 +151,10 @@ impl Client {
     }
 
     pub(crate) async fn call(&self, link: &Link, request: &Request) -> Result<Frame, Error> {
-        self.call_within(self.options().time_limit, link, request).await
+        // The server may have to wait until the one that it replaces can confirm nothing more.
+        let wait =
+            if matches!(request, Request::Reopen { .. }) { LEASE_END } else { Duration::ZERO };
+        self.call_within(self.options().time_limit.saturating_add(wait), link, request).await
     }
 
     pub(crate) async fn call_within(

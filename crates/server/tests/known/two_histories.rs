@@ -5,13 +5,6 @@ use guildhall_protocol::Policy;
 use crate::harness::*;
 use crate::stage::*;
 
-/// Has a member's home elsewhere be the group's witness.
-async fn add_witness(scene: &Scene) -> Site {
-    let home = scene.home("home").await;
-    scene.join(&scene.resident(&home).await).await;
-    home
-}
-
 /// All three disks go back a minute. Returns whether a position then gets a second receipt.
 async fn forks_after_a_rollback(scene: &Scene) -> bool {
     let writer = scene.member().await;
@@ -50,41 +43,22 @@ fn a_reverted_source_that_its_successor_cannot_reach_confirms_nothing() {
     });
 }
 
-/// The group's server is cut off with one member, who writes `later` than the rescue.
-async fn confirms_after_a_rescue(scene: &Scene, home: Option<Site>, later: Duration) -> bool {
-    let (standby, neighbour) = (scene.site("standby").await, scene.member().await);
-    scene.owner.set_standby(Some(&standby.hint())).await.unwrap();
-    sleep(seconds(5)).await;
-    for site in home.iter().chain([&standby]) {
-        part(scene, &scene.first, site);
-        site.each(|node| scene.world.cut(neighbour.node.address(), node.address()));
-    }
-    scene.first.each(|node| scene.world.cut("owner:0", node.address()));
-    if scene.owner.rescue(None).await.is_err() {
-        standby.server(0).reopen(true).await.unwrap();
-    }
-    scene.say("rescued").await;
-    sleep(later).await;
-    neighbour.group.send_text(scene.stream, "late").await.is_ok()
-}
-
-#[test]
-#[should_panic(expected = "K723: the old server gave a receipt after the rescue")]
-fn a_rescue_waits_until_the_old_servers_lease_is_over() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        let home = Some(add_witness(&scene).await);
-        let confirms = confirms_after_a_rescue(&scene, home, Duration::ZERO).await;
-        assert!(!confirms, "K723: the old server gave a receipt after the rescue");
-    });
-}
-
 #[test]
 #[should_panic(expected = "K723: the old server gave a receipt after the rescue")]
 fn a_server_with_no_witness_confirms_nothing_after_a_rescue() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
-        let confirms = confirms_after_a_rescue(&scene, None, seconds(60)).await;
-        assert!(!confirms, "K723: the old server gave a receipt after the rescue");
+        let (standby, neighbour) = (scene.site("standby").await, scene.member().await);
+        scene.owner.set_standby(Some(&standby.hint())).await.unwrap();
+        sleep(seconds(5)).await;
+        part(&scene, &scene.first, &standby);
+        standby.each(|node| scene.world.cut(neighbour.node.address(), node.address()));
+        scene.first.each(|node| scene.world.cut("owner:0", node.address()));
+        scene.owner.rescue(None).await.unwrap_err();
+        standby.server(0).reopen(true).await.unwrap();
+        scene.say("rescued").await;
+        sleep(seconds(60)).await;
+        let sent = neighbour.group.send_text(scene.stream, "late").await;
+        assert!(sent.is_err(), "K723: the old server gave a receipt after the rescue");
     });
 }

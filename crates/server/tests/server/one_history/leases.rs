@@ -27,7 +27,6 @@ fn a_server_that_is_cut_off_confirms_nothing_after_a_rescue() {
         }
         scene.first.each(|node| scene.world.cut("owner:0", node.address()));
         scene.owner.rescue(None).await.unwrap();
-        sleep(seconds(20)).await;
         assert!(neighbour.group.send_text(scene.stream, "late").await.is_err());
         assert!(scene.first.statuses().iter().any(|it| !it.unwitnessed_groups.is_empty()));
     });
@@ -99,5 +98,64 @@ fn the_rescuers_answer_renews_no_lease() {
             assert!(!matches!(answer, guildhall_protocol::Frame::Verdicts(_)));
         };
         futures::future::join_all((0..100).map(write)).await;
+    });
+}
+
+/// Whether `replica` of the first server gives a receipt.
+async fn confirms(scene: &Scene, wire: &Wire, replica: usize) -> bool {
+    let entry = wire.entry(&key_of("owner"), scene.stream, text("late"));
+    let answer = wire.call((&scene.first, replica), &wire.submit(vec![entry])).await;
+    matches!(answer, guildhall_protocol::Frame::Verdicts(_))
+}
+
+#[test]
+fn no_way_of_finishing_a_rescue_is_sooner_than_the_leases_end() {
+    for way in ["repeated", "restarted", "by the operator"] {
+        run(async {
+            let (scene, sites) = guarded().await;
+            let (wire, [home, standby]) = (scene.wire(None), &sites);
+            if way == "by the operator" {
+                [home, &scene.first].into_iter().for_each(|site| part(&scene, site, standby));
+                scene.owner.rescue(None).await.unwrap_err();
+            }
+            assert!(confirms(&scene, &wire, 0).await);
+            sites.iter().for_each(|site| part(&scene, &scene.first, site));
+            scene.first.each(|node| scene.world.cut("owner:0", node.address()));
+            if way == "by the operator" {
+                home.crash_all();
+                standby.server(0).reopen_group(scene.owner.id(), true).await.unwrap();
+            } else {
+                let _ = tokio::time::timeout(ms(500), scene.owner.rescue(None)).await;
+            }
+            if way == "restarted" {
+                standby.crash_all();
+                standby.start_all().await;
+            }
+            assert_eq!(scene.owner.rescue(None).await.unwrap().number, 1, "{way}");
+            let asks = scene.first.replicas().map(|replica| confirms(&scene, &wire, replica));
+            assert_eq!(futures::future::join_all(asks).await, [false; 3], "{way}");
+        });
+    }
+}
+
+#[test]
+fn a_rescue_does_not_wait_for_a_server_that_has_stood_down() {
+    run(async {
+        let (scene, _sites) = guarded().await;
+        let wire = scene.wire(None);
+        tokio::time::timeout(seconds(1), scene.owner.rescue(None)).await.unwrap().unwrap();
+        assert!(!confirms(&scene, &wire, 0).await);
+    });
+}
+
+#[test]
+fn a_lease_runs_out_while_the_machines_are_suspended() {
+    run(async {
+        let (scene, sites) = guarded().await;
+        let wire = scene.wire(None);
+        sites.iter().for_each(|site| part(&scene, &scene.first, site));
+        // Their timers have stood still, and their clocks have not.
+        scene.first.each(|node| node.set_clock_offset(15));
+        assert!(!confirms(&scene, &wire, 0).await);
     });
 }

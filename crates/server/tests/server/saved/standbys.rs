@@ -1,6 +1,7 @@
 //! A standby: naming it, what it keeps, a handoff to it, and a rescue.
 
 use guildhall_client::{Error, Options};
+use guildhall_flow::LEASE_END;
 use guildhall_protocol::*;
 use guildhall_server::{Doubt, Reopening};
 
@@ -70,7 +71,8 @@ fn a_rescue_takes_seconds_and_loses_only_the_last_moment() {
         let lost = member.send_text(hidden, "lost").await.unwrap().position();
 
         scene.first.each(|node| node.pause());
-        let tenure = timeout(seconds(3), scene.owner.rescue(None)).await.unwrap().unwrap();
+        let tenure =
+            timeout(LEASE_END + seconds(3), scene.owner.rescue(None)).await.unwrap().unwrap();
         assert_eq!(
             (tenure.number, tenure.copied.is_some(), tenure.server),
             (1, true, it.standby.key())
@@ -619,7 +621,7 @@ fn a_standby_that_missed_a_handoff_rescues_at_the_first_order() {
         second.crash_all();
         it.scene.first.crash_all();
         it.standby.start_all().await;
-        timeout(seconds(3), it.scene.owner.rescue(None)).await.unwrap().unwrap();
+        timeout(LEASE_END + seconds(3), it.scene.owner.rescue(None)).await.unwrap().unwrap();
         assert_eq!(it.rescue().await.number, 2);
     });
 }
@@ -632,7 +634,7 @@ fn a_rescue_goes_on_when_its_owner_hangs_up() {
         let far = guildhall_testhost::Uplink { delay: ms(100), ..Default::default() };
         it.scene.world.set_uplink(&it.home.config.replicas, far);
         assert!(timeout(ms(150), it.scene.owner.rescue(None)).await.is_err());
-        within(seconds(5), "it serves", || it.standby.status(0).groups == 1).await;
+        within(LEASE_END + seconds(5), "it serves", || it.standby.status(0).groups == 1).await;
     });
 }
 
