@@ -213,6 +213,10 @@ impl Authority {
             PeerRequest::Foretold { tenure, attempt, rows } => {
                 handoff::foretold(&self.tenure(tenure), caller, attempt, rows).await?
             }
+            PeerRequest::Deposit { tenure, attempt, number, deposit } => {
+                handoff::take_deposit(&self.tenure(tenure), caller, attempt, (number, deposit))
+                    .await?
+            }
             PeerRequest::Waits { tenure, attempt, waits } => {
                 handoff::take_waits(&self.tenure(tenure), caller, attempt, waits).await?
             }

@@ -6,9 +6,10 @@
 //! | Tenure | Its state, with the key | Its streams, its refusals, its homes |
 //! | Stream | The head, the settings and the open block | Roster, bans, invites, purged ranges, warrants, turns, slots with names, meters |
 //!
-//! The log also has its [orders] and [losses], each tenure its [retries], and each stream its [names]. A stream's header ends with the two indexes that only entries of
+//! The log also has its [orders], [losses] and [deposits], each tenure its [retries], and each stream its [names]. A stream's header ends with the two indexes that only entries of
 //! earlier formats fill.
 
+mod deposits;
 mod losses;
 mod names;
 mod orders;
@@ -100,7 +101,7 @@ fn spaces(view: &View) -> BTreeSet<Space> {
     let streams = streams.flat_map(|stream| spaces_of_stream(stream.space));
     streams
         .chain(tenures)
-        .chain([ROOT.space, orders::SPACE, losses::SPACE])
+        .chain([ROOT.space, orders::SPACE, losses::SPACE, deposits::SPACE])
         .flat_map(|it| [it, seconds::second(it)])
         .collect()
 }
@@ -182,6 +183,7 @@ fn load_from(
         accounts: Arc::new(OrdMap::from_iter(fold(handles)).into()),
         vaults: (fold(vaults).collect(), closures).into(),
         rulings: fold(rulings).collect(),
+        deposits: deposits::load(store)?,
         orders: orders::load(store)?,
         stored_losses: losses::load(store)?,
         ..View::default()

@@ -316,6 +316,8 @@ pub enum TargetStep {
     Purged(Vec<Foretold>),
     /// Slow mode's waits, as the source has counted them.
     Waits(Vec<crate::Wait>),
+    /// One of a ready copy's [`Deposits`](crate::Deposits), with its number.
+    Deposit(u32, guildhall_protocol::Parcel),
 }
 
 /// What the target does after importing.

@@ -78,6 +78,7 @@ impl Digest {
             }
         });
         changed(&mut rows, &old.offers, &new.offers, |group, offer| row("offer", group, offer));
+        changed(&mut rows, &old.deposits, &new.deposits, |key, it| row("deposit", key, it));
         let mandates = [&old, &new].map(|view| &view.mandates.rows);
         changed(&mut rows, mandates[0], mandates[1], |key, it| row("mandate", key, it));
         changed(&mut rows, &old.stored_losses, &new.stored_losses, |group, it| {

@@ -28,6 +28,7 @@ impl View {
             directory,
             offers,
             mandates,
+            deposits,
             stored_losses,
             accounts,
             vaults,
@@ -47,6 +48,7 @@ impl View {
         add("the log", &[("mandates", mandates), ("accounts", accounts), ("vaults", vaults)]);
         add("the log", &[("rulings", rulings), ("ticks", ticks), ("lineage", lineage)]);
         add("the log", &[("orders", orders), ("stored losses", stored_losses)]);
+        add("the log", &[("deposits", &stored(deposits))]);
         for (id, group) in groups {
             let Group { tenure, streams, circles, homes, outsiders, sealed } = &**group;
             let of = format!("{id:?}");

@@ -22,6 +22,8 @@ pub(crate) enum Rule {
     Limits,
     /// A run is imported only at the end of its stream, and a ready copy takes only seals.
     StrictImports,
+    /// A seal's deadline is fixed by the freeze, so that it can be signed before the release.
+    SealsSignedAhead,
     /// A circle passes to an heir.
     Heirs,
     /// The target of a failed handoff is owed the chain, until it has no copy.
@@ -101,6 +103,7 @@ impl Rule {
             OwnersPhrase | StandingDeclines => 5,
             CopiesHaveNoRates | PurgesAreChecked | StandbysOwePurges => 5,
             TiedInvites | StrangersApart | SlowReturns => 5,
+            SealsSignedAhead => 5,
             AnyWholeCopy => 5,
             LostVaults | OnlyHoldsSettleTicks | RollbacksMarkVaults => 5,
             ContactsWithCommits | FormersAreKept => 5,

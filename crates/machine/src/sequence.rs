@@ -2,6 +2,7 @@
 //! streams.
 
 mod certificates;
+mod drafts;
 mod homes;
 
 use std::hint::black_box;
@@ -9,7 +10,7 @@ use std::sync::Arc;
 
 use guildhall_protocol::{
     Addressed, Class, Closing, Contact, Content, Entry, FORMAT_1, Facts, Hash, Header, Invite,
-    MerkleMap, PublicKey, Record, Refusal, Role, Salt, StreamId, Tag, Time, hash,
+    MerkleMap, PublicKey, Record, Refusal, Role, Salt, StreamId, Time,
 };
 
 use self::homes::NamedHomes;
@@ -405,20 +406,20 @@ impl Sequencer<'_> {
         content: Content,
         cited: Option<Facts>,
     ) -> Result<Header, Refusal> {
-        let group = self.group.id().group;
         let held = self.group.streams.get(&stream).ok_or(Refusal::NoAccess)?;
-        // A copy from another server may hold a circle whose time is ahead of its group's.
-        let (size, time) = (held.size(), held.tip().time().max(self.time));
-        let format = match content {
-            Content::Loss { .. } => guildhall_protocol::FORMAT_3,
-            _ => held.state().settings.format + u8::from(content == Content::Upgrade),
-        };
-        // Entries of one command must not show, by their salts, that they belong together.
-        let salt = hash(Tag::Server, &("salt", self.salt, stream, size));
-        let salt = std::array::from_fn(|index| salt.0[index]);
-        self.changes.authored_bytes += slot_bytes(&content) + VERSION_BYTES;
-        let entry =
-            Entry::sign_in(format, &self.group.tenure.key, group, stream, salt, time, content);
+        let draft = held.draft(&self.group.tenure.key, self.salt, self.time, content);
+        self.sign_and_commit(stream, draft, cited)
+    }
+
+    pub fn sign_and_commit(
+        &mut self,
+        stream: StreamId,
+        draft: Entry,
+        cited: Option<Facts>,
+    ) -> Result<Header, Refusal> {
+        let group = self.group.id().group;
+        self.changes.authored_bytes += slot_bytes(&draft.content) + VERSION_BYTES;
+        let entry = draft.signed(&self.group.tenure.key, group, stream);
         let hashes = entry.hashes(group, stream);
         self.commit(Write { addressed: Addressed { stream, entry }, hashes, cited })
     }

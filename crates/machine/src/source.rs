@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
-use guildhall_protocol::limits::CHAIN_RECORDS_MAX;
+use guildhall_protocol::limits::{CHAIN_RECORDS_MAX, DEADLINE_S_MAX};
 use guildhall_protocol::{
-    Content, Handoff, HandoffOutcome, Record, Refusal, Salt, SecretKey, Time,
+    Content, Handoff, HandoffOutcome, Record, Refusal, Salt, SecretKey, Tag, Time, hash,
 };
 
 use super::format::Rule;
 use super::{
-    Aborted, Attempt, Changes, Group, Halt, Known, Outcome, Phase, SourceStep, TenureId, View,
+    Aborted, Attempt, Changes, Group, Halt, Known, Outcome, Phase, Sealing, SourceStep, TenureId,
+    View,
 };
 
 /// So many outcomes are kept for the requests that still wait for them. No decision rests on them.
@@ -29,6 +30,9 @@ impl View {
         if attempt != tenure.attempt + u64::from(beginning) {
             return None;
         }
+        let (time, is_ahead) =
+            (self.groups[&id].time(self.time), self.rules().has(Rule::SealsSignedAhead));
+        let deadline_max = if is_ahead { time.saturating_add(DEADLINE_S_MAX) } else { Time::MAX };
         let phase = match (step, tenure.phase.clone()) {
             (SourceStep::Begin { order, target }, Phase::Serving) => {
                 if order.value != tenure.chain.order(target.server) {
@@ -52,29 +56,33 @@ impl View {
             (SourceStep::Freeze, Phase::Copying(now)) if now.accepted.is_some() => {
                 Phase::Frozen(now)
             }
-            (SourceStep::FreezeUntil(time), Phase::Copying(now)) if now.accepted.is_some() => {
+            (SourceStep::FreezeUntil(end), Phase::Copying(now)) if now.accepted.is_some() => {
                 self.commit_former_cards(id, changes)?;
-                Arc::make_mut(&mut self.group_mut(id)?.tenure).release_by = time;
+                Arc::make_mut(&mut self.group_mut(id)?.tenure).release_by = end.min(deadline_max);
                 Phase::Frozen(now)
             }
             // The target might refuse such seals, and nothing could take the group back.
             (SourceStep::Release { salt, .. }, Phase::Frozen(now))
-                if self.groups[&id].time(self.time) > tenure.release_by =>
+                if !(time..=deadline_max).contains(&tenure.release_by) =>
             {
                 tracing::warn!(group = %id.group, "aborted a handoff whose release came too late");
+                // The ancestry would pass a part of the salt on, and that opens the deposits.
+                let other = *hash(Tag::Server, &("abort", salt)).0.first_chunk()?;
+                let salt = if is_ahead { other } else { salt };
                 self.abort(id, &now, HandoffOutcome::Stalled, salt, changes)?;
                 Phase::Serving
             }
             (SourceStep::Release { heads, salt }, Phase::Frozen(now))
                 if heads == self.groups[&id].heads_digest() =>
             {
-                return self.release(id, now, salt, changes);
+                let deadline = if is_ahead { tenure.release_by } else { time };
+                return self.release(id, now, (salt, deadline), changes);
             }
             (SourceStep::Renew { key, succession, card, salt }, Phase::Copying(now))
                 if now.accepted.is_none() && !self.groups.contains_key(&id.next()) =>
             {
                 let accepted = Attempt { accepted: Some((succession, card)), ..now };
-                self.release(id, accepted, salt, changes)?;
+                self.release(id, accepted, (salt, time), changes)?;
                 let group = Group::clone(self.groups.get(&id)?);
                 self.succeed(group, id.next(), key, changes);
                 return Some(Outcome::Done);
@@ -113,21 +121,18 @@ impl View {
         &mut self,
         id: TenureId,
         attempt: Attempt,
-        salt: Salt,
+        (salt, deadline): (Salt, Time),
         changes: &mut Changes,
     ) -> Option<Outcome> {
         let (succession, card) = attempt.accepted.clone()?;
         let mut sequencer = self.sequencer(id, salt, changes)?;
         let record = Record::Handoff(Handoff::release(succession, &sequencer.group.tenure.key));
         let chain = Arc::new((*sequencer.group.tenure.chain).clone().appended(&[record]).ok()?);
-        let ends = sequencer
-            .group
-            .streams
-            .iter()
-            .map(|(id, held)| (*id, held.size(), held.tip().previous()));
-        for (stream, position, previous) in ends.collect::<Vec<_>>() {
-            let seal = Content::Seal { position, previous, server: attempt.target.server };
-            sequencer.author(stream, seal, None).expect("a seal at the tip is valid");
+        let sealing = Sealing { salt, deadline, server: attempt.target.server };
+        for stream in Vec::from_iter(sequencer.group.streams.keys().copied()) {
+            let seal =
+                sealing.entry(&sequencer.group.streams[&stream], &sequencer.group.tenure.key);
+            sequencer.sign_and_commit(stream, seal, None).expect("a seal at the tip is valid");
         }
         Arc::make_mut(&mut sequencer.group.tenure).chain = chain.clone();
         self.set_phase(id, Phase::Released { attempt, activated: false }, changes);

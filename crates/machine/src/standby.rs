@@ -192,6 +192,7 @@ impl View {
     /// where they are stored, and its backlog goes.
     pub(super) fn rename(&mut self, from: TenureId, new: TenureState, changes: &mut Changes) {
         let Some(mut copy) = self.groups.remove(&from) else { return };
+        self.drop_deposits(from);
         self.erasures += u64::from(!Arc::make_mut(&mut copy).take_backlog().is_empty());
         let tenure = Arc::make_mut(&mut Arc::make_mut(&mut copy).tenure);
         (tenure.id, tenure.arrival) = (new.id, new.arrival);

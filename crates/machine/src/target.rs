@@ -206,6 +206,7 @@ impl View {
             TargetStep::Purged(rows) if matches!(held.tenure.phase, Phase::Standby) => {
                 self.purge_ahead(id, &rows)
             }
+            TargetStep::Deposit(number, deposit) => self.take_deposit(id, number, deposit),
             TargetStep::Waits(waits) => {
                 self.group_mut(id)?.inherit_waits(&waits);
                 Some(Outcome::Done)

@@ -23,6 +23,7 @@ pub struct View {
     /// The latest tenure and attempt that each group has offered this server.
     pub offers: OrdMap<GroupId, (u32, u64)>,
     pub mandates: Mandates,
+    pub deposits: crate::Deposits,
     pub stored_losses: crate::StoredLosses,
     /// Only the first log has any.
     pub accounts: Arc<Accounts>,
@@ -92,6 +93,7 @@ impl View {
     pub(super) fn erase(&mut self, id: TenureId, changes: &mut Changes) {
         if self.groups.remove(&id).is_some() {
             self.erasures += 1;
+            self.drop_deposits(id);
             changes.phases.insert(id);
             if self.held(id.group).next().is_none() {
                 self.stored_losses.remove(&id.group);

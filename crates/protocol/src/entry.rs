@@ -289,9 +289,20 @@ impl Entry {
         deadline: Time,
         content: Content,
     ) -> Self {
+        Self::unsigned_in(version, author, salt, deadline, content).signed(author, group, stream)
+    }
+
+    /// What [`Self::sign_in`] signs.
+    pub fn unsigned_in(
+        version: u8,
+        author: &SecretKey,
+        salt: Salt,
+        deadline: Time,
+        content: Content,
+    ) -> Self {
         let entry = Self::unsigned(author, salt, deadline, content);
         let annex = if version < FORMAT_3 { Annex::default() } else { entry.annex };
-        Self { version, annex, ..entry }.signed(author, group, stream)
+        Self { version, annex, ..entry }
     }
 
     /// What [`Self::sign`] signs, for a caller who changes it first.

@@ -91,6 +91,8 @@ pub enum PeerRequest {
     Carry { group: GroupId, chain: ChainPart, parcel: guildhall_protocol::Parcel },
     /// By the server whose loss ends `chain`, to a home: which certificates do you owe the group?
     Certificates { group: GroupId, chain: ChainPart },
+    /// By a handoff's source, before it releases a group with many streams: some seals' signatures.
+    Deposit { tenure: TenureId, attempt: u64, number: u32, deposit: guildhall_protocol::Parcel },
 }
 
 #[doc(hidden)]

@@ -3,6 +3,7 @@
 mod appointment;
 mod clocks;
 mod courier;
+mod deposits;
 mod fate;
 mod feed;
 mod feeders;
@@ -42,6 +43,7 @@ use guildhall_replica::Shard;
 
 use crate::Authority;
 use crate::outage::finish_loss;
+pub use deposits::take_deposit;
 pub use fate::heed_owner;
 pub use feeders::feed_for_leader;
 pub use foretelling::foretold;

@@ -1,30 +1,60 @@
 //! Finishes a released handoff through whoever reaches both servers, when they cannot talk. The target
 //! packs what it holds, and the source the request that it would have sent next. Neither keeps anything.
 //!
-//! The owner may begin at the target. Anyone else needs the source's *summons*, an empty parcel.
+//! The owner may begin at the target. Anyone else needs the source's *summons*. The remainder and the seals
+//! then take one round each, whatever the group holds, since a carrier can count and weigh the parcels.
 
 use std::sync::Arc;
 
 use guildhall_copy::{CHUNK_BYTES, Part, Pass, Sizes};
-use guildhall_machine::{Group, NextStep, Phase, TenureId};
+use guildhall_machine::{Group, NextStep, Phase, Refused, Sealing, TenureId};
 use guildhall_protocol::{
-    Delivery, Frame, Handoff, Parcel, Problem, PublicKey, Record, Signed, StreamId, decode_weighed,
+    Delivery, Frame, Handoff, Parcel, Problem, PublicKey, Record, Signed, Time, decode_weighed,
     encode_versioned,
 };
 use guildhall_replica::peer::PeerFrame;
 use guildhall_replica::{Answer, Load, bad_request};
+use serde::{Deserialize, Serialize};
 
-use super::remainder::STREAMS_MAX;
+use super::deposits::redeem;
+use super::remainder::{self, STREAMS_MAX};
 use super::stand_in::reaches;
 use super::target::copy;
 use crate::{Authority, LocalTenure};
 
-/// What every parcel of a target is filled up to, and of a source.
-const HOLDINGS_BYTES: usize = 48 * STREAMS_MAX;
-const RUNS_BYTES: usize = CHUNK_BYTES / 4 * 5;
+/// What every parcel of a target is filled up to, and of a source but its summons.
+const NEED_BYTES: usize = 48 * STREAMS_MAX;
+const SUPPLY_BYTES: usize = CHUNK_BYTES / 4 * 5;
 
-/// Whether the target lacks only seals, and the sizes of the first streams that it has no seal of.
-type Holdings = (bool, Vec<(StreamId, u64)>);
+/// What a target packs. Sizes are those of the first streams that it has no seal of.
+#[derive(Serialize, Deserialize)]
+enum Need {
+    /// Only this can be older than the release.
+    Summons,
+    /// `None` if it has that already.
+    Remainder(Option<Sizes>),
+    Seals(Sizes),
+    /// What opens its [deposits](super::deposits).
+    Sealing,
+}
+
+/// What a source packs.
+#[derive(Serialize, Deserialize)]
+enum Supply {
+    Summons,
+    Runs((Vec<Part>, Vec<Refused>), NextStep),
+    Sealing((Sealing, Time), Handoff),
+}
+
+/// How far a carrier has come at the target.
+#[derive(Clone, Copy)]
+enum Round {
+    Unsummoned,
+    Summoned,
+    Supplied,
+    /// Its deposits have been opened. If it still waits, they were of no use.
+    Redeemed,
+}
 
 impl Authority {
     /// Answers with the next parcel, the chain once the tenure has begun here, or `Done` if there is
@@ -45,12 +75,14 @@ impl Authority {
         let member = member.filter(|it| is_signed && held.member(it).is_some());
         match (&held.tenure.phase, parcel) {
             (Phase::Released { .. }, Some(parcel)) if is_owners => {
-                let holdings = open_holdings(parcel, &held)?;
+                let need = open_need(parcel, &held)?;
                 // The link may only be slow.
-                match reaches(local.clone(), held.tenure.attempt).await {
-                    PeerFrame::Yes => Ok(Frame::Done),
-                    _ => next_request(&local, held, holdings).await,
+                if matches!(need, Need::Summons)
+                    && matches!(reaches(local.clone(), held.tenure.attempt).await, PeerFrame::Yes)
+                {
+                    return Ok(Frame::Done);
                 }
+                supply(&local, held, need).await
             }
             (Phase::Released { activated: false, .. }, _)
                 if member.is_some() && self.is_target_silent(local.id) =>
@@ -60,17 +92,11 @@ impl Authority {
             (Phase::Incoming(incoming), Some(parcel)) => {
                 let content = match open(parcel, held.tenure.chain.current().key, &held) {
                     Err(_) if !is_owners => return Ok(Frame::Done),
-                    Ok(summons) if summons.is_empty() => return Ok(holdings(&local)),
                     content => content?,
                 };
-                let ((runs, then), _) = decode_weighed::<((Vec<Part>, _), NextStep)>(&content)?;
-                match copy(&local, incoming.source.server, held.tenure.arrival, runs, then).await {
-                    Ok(PeerFrame::Yes | PeerFrame::Ready { .. }) => Ok(holdings(&local)),
-                    Ok(_) => Ok(Frame::Done),
-                    Err(_) => Err(Problem::Unavailable.into()),
-                }
+                take(&local, (incoming.source.server, &held), decode_weighed(&content)?.0).await
             }
-            _ if is_owners => Ok(holdings(&local)),
+            _ if is_owners => Ok(next_need(&local, Round::Unsummoned)),
             _ => Ok(Frame::Done),
         }
     }
@@ -83,7 +109,7 @@ fn release(held: &Group) -> Answer<&Handoff> {
     }
 }
 
-fn open_holdings(parcel: &Parcel, held: &Group) -> Answer<Holdings> {
+fn open_need(parcel: &Parcel, held: &Group) -> Answer<Need> {
     Ok(decode_weighed(&open(parcel, release(held)?.succession.value.key, held)?)?.0)
 }
 
@@ -93,10 +119,8 @@ pub(super) async fn next_parcel(
     held: Arc<Group>,
     parcel: Option<&Parcel>,
 ) -> Answer<Frame> {
-    match parcel {
-        Some(parcel) => next_request(local, held.clone(), open_holdings(parcel, &held)?).await,
-        None => Ok(pack(local, &held, release(&held)?.succession.value.key, &[], 0)),
-    }
+    let need = parcel.map_or(Ok(Need::Summons), |parcel| open_need(parcel, &held))?;
+    supply(local, held, need).await
 }
 
 fn open(parcel: &Parcel, from: PublicKey, held: &Group) -> Answer<Vec<u8>> {
@@ -109,50 +133,84 @@ fn pack(local: &LocalTenure, held: &Group, to: PublicKey, content: &[u8], size: 
     Parcel::pack(content, size, (&held.tenure.key, to), salt).map_or(Frame::Done, Frame::Parcel)
 }
 
-/// The target's answer.
-fn holdings(local: &LocalTenure) -> Frame {
+/// The target's answer to what `source` has packed for the copy `held`.
+async fn take(
+    local: &LocalTenure,
+    (source, held): (PublicKey, &Arc<Group>),
+    supply: Supply,
+) -> Answer<Frame> {
+    let (taken, round) = match supply {
+        Supply::Summons => return Ok(next_need(local, Round::Summoned)),
+        Supply::Runs(runs, then) => {
+            (copy(local, source, held.tenure.arrival, runs, then).await, Round::Supplied)
+        }
+        Supply::Sealing(release, record) => {
+            (redeem(local, (source, held), release, record).await, Round::Redeemed)
+        }
+    };
+    match (taken.or(Err(Problem::Unavailable))?, round) {
+        (PeerFrame::Yes | PeerFrame::Ready { .. }, _) | (PeerFrame::No, Round::Redeemed) => {
+            Ok(next_need(local, round))
+        }
+        _ => Ok(Frame::Done),
+    }
+}
+
+fn next_need(local: &LocalTenure, round: Round) -> Frame {
     let Some(held) = local.glance().map(|cut| cut.group) else { return Frame::Done };
     let (tenure, replica) = (&held.tenure, local.replica());
     match tenure.incoming() {
         Some(incoming) if incoming.ready.is_some() => {
-            let open =
-                held.received_sizes().into_iter().filter(|(id, _)| !held.has_received_seal(id));
-            let sizes = open.take(STREAMS_MAX + 1);
-            let holdings: Holdings = (!incoming.is_promised(), sizes.collect());
+            let sizes = || {
+                let all = held.received_sizes().into_iter();
+                all.filter(|(id, _)| !held.has_received_seal(id)).take(STREAMS_MAX + 1).collect()
+            };
+            let need = match round {
+                Round::Unsummoned => Need::Summons,
+                _ if incoming.is_promised() => Need::Remainder(Some(sizes())),
+                Round::Summoned => Need::Remainder(None),
+                Round::Supplied if local.shard().view().has_deposits(&held) => Need::Sealing,
+                Round::Supplied | Round::Redeemed => Need::Seals(sizes()),
+            };
             let source = tenure.chain.current().key;
-            pack(local, &held, source, &encode_versioned(&holdings), HOLDINGS_BYTES)
+            pack(local, &held, source, &encode_versioned(&need), NEED_BYTES)
         }
         None if tenure.governs() => Frame::Chain(tenure.chain.part(0, Some(replica.card()))),
         _ => Frame::Done,
     }
 }
 
-async fn next_request(
-    local: &LocalTenure,
-    held: Arc<Group>,
-    (lacks_only_seals, sizes): Holdings,
-) -> Answer<Frame> {
+async fn supply(local: &LocalTenure, held: Arc<Group>, need: Need) -> Answer<Frame> {
     let record = release(&held)?;
-    let target = record.succession.value.key;
-    let sizes = Sizes::from_iter(sizes);
-    let pass = match lacks_only_seals {
-        true => Pass::of_streams(held.clone(), &sizes),
-        false => Pass::before_seals(held.clone(), &sizes),
+    let read = |pass: Pass| {
+        local.shard().state.read_for_copy(move |archive: &_, reach| pass.next(archive, reach))
     };
-    let next = move |archive: &_, reach| pass.next(archive, reach);
-    let (runs, rest) = local.shard().state.read_for_copy(next).await?;
-    let then = match (lacks_only_seals, rest.is_done() && sizes.len() <= STREAMS_MAX) {
-        (true, true) => NextStep::Activate(record.clone()),
-        (true, false) => NextStep::Wait,
-        (false, true) => NextStep::Ready(held.unsealed_heads_digest()),
-        // No release leaves so much, so the target's parcel is older than it.
-        (false, false) => return Ok(Frame::Done),
+    let request = |runs, then| Supply::Runs((runs, remainder::refusals(&held)), then);
+    let ready = |runs| request(runs, NextStep::Ready(held.unsealed_heads_digest()));
+    let supply = match need {
+        Need::Summons => Supply::Summons,
+        Need::Remainder(None) => ready(Vec::new()),
+        Need::Remainder(Some(sizes)) => {
+            let (runs, rest) = read(Pass::before_seals(held.clone(), &sizes)).await?;
+            // No release leaves so much.
+            if !rest.is_done() || sizes.len() > STREAMS_MAX {
+                return Ok(Frame::Done);
+            }
+            ready(runs)
+        }
+        Need::Seals(sizes) => match read(Pass::of_streams(held.clone(), &sizes)).await? {
+            (runs, rest) if rest.is_done() && sizes.len() <= STREAMS_MAX => {
+                request(runs, NextStep::Activate(record.clone()))
+            }
+            // A release that an earlier format logged has no deposits.
+            (runs, _) => request(runs, NextStep::Wait),
+        },
+        Need::Sealing => {
+            let sealing = held.sealing(held.unsealed_heads_digest());
+            let time = held.group_wide().map(|stream| stream.tip().time());
+            Supply::Sealing(sealing.zip(time).ok_or(Frame::Done)?, record.clone())
+        }
     };
-    Ok(pack(
-        local,
-        &held,
-        target,
-        &encode_versioned(&((runs, super::remainder::refusals(&held)), then)),
-        RUNS_BYTES,
-    ))
+    let size = if matches!(supply, Supply::Summons) { 0 } else { SUPPLY_BYTES };
+    Ok(pack(local, &held, record.succession.value.key, &encode_versioned(&supply), size))
 }

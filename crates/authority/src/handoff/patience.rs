@@ -10,7 +10,8 @@ use tokio::time::{Instant, timeout_at};
 
 /// A copy that has not moved for this long is abandoned.
 const COPY_WAIT: Duration = Duration::from_secs(30);
-/// Writers wait no longer than this, however well the rest of the copy moves.
+/// Writers wait no longer than this, however well the rest of the copy moves, and as long again
+/// after each [deposit](super::deposits). Otherwise members could make too many circles for any handoff.
 const FREEZE_WAIT: Duration = Duration::from_secs(3);
 
 pub struct Patience(watch::Sender<Times>);
@@ -41,6 +42,12 @@ impl Patience {
             }
             false
         });
+    }
+
+    /// The target has taken one more deposit.
+    pub fn prolong_freeze(&self) {
+        let now = Instant::now();
+        self.0.send_modify(|it| (it.moved_at, it.ends_at) = (Some(now), now + FREEZE_WAIT));
     }
 
     pub fn moved_at(&self) -> Option<Instant> {

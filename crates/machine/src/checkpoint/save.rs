@@ -10,7 +10,9 @@ use imbl::OrdMap;
 
 use super::names::{self, Nameless};
 use super::table::{self, rows};
-use super::{ROOT, Root, losses, orders, retries, seconds, spaces_of_stream, spaces_of_tenure};
+use super::{
+    ROOT, Root, deposits, losses, orders, retries, seconds, spaces_of_stream, spaces_of_tenure,
+};
 use crate::history::{Archive, BlockWriter, Purges, Stream};
 use crate::{FORMAT, Group, Refusals, TenureId, TenureState, View, diff};
 
@@ -74,6 +76,7 @@ pub fn save(
         (&view.ticks, &view.lineage, view.vaults.closures),
     );
     table::save(saver.output(), ROOT.space, &root, last, |old| root_changes(old, view));
+    deposits::save(saver.output(), last.map(|last| &last.deposits), &view.deposits);
     orders::save(saver.output(), last.map(|last| &last.orders), &view.orders);
 
     let Saver { mut blocks, mut tables, retries, mut saved, .. } = saver;

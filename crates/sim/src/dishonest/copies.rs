@@ -87,6 +87,7 @@ pub fn group(request: &PeerRequest) -> Option<GroupId> {
         | PeerRequest::Dependents { tenure }
         | PeerRequest::Purges { tenure, .. }
         | PeerRequest::Waits { tenure, .. }
+        | PeerRequest::Deposit { tenure, .. }
         | PeerRequest::Foretold { tenure, .. }
         | PeerRequest::Fate { tenure, .. } => Some(tenure.group),
     }

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use guildhall_copy::CHUNK_BYTES;
 use guildhall_flow::{RETRY_MAX, backoff};
-use guildhall_machine::{Attempt, Command, Group, Misdated, NextStep, Outcome, Phase, SourceStep};
+use guildhall_machine::{
+    Attempt, Command, Group, Misdated, NextStep, Outcome, Phase, Sealing, SourceStep,
+};
 use guildhall_protocol::{Card, Claim, HandoffOutcome, Hash, Record, Signed, Succession};
 use guildhall_replica::peer::{PeerFrame, PeerRequest, ReplicaRequest, all_replicas_say};
 use tokio::sync::oneshot;
@@ -15,6 +17,7 @@ use super::pacing::NOTICE_REQUESTS_MAX;
 use super::tasks::{Done, Gauges, Question, Seen, Stage, Step, Task};
 use crate::LocalTenure;
 use crate::handoff::courier::{Courier, Failure, Pace, again};
+use crate::handoff::deposits::send_deposits;
 use crate::handoff::foretelling::Foreteller;
 use crate::handoff::sender::Sender;
 use crate::handoff::shares;
@@ -29,6 +32,8 @@ struct Driver {
     group: Arc<Group>,
     /// The digest of its heads, once it is frozen.
     heads: Hash,
+    /// How many deposits the target has taken.
+    deposited: usize,
     /// The target's last answer to an offer.
     accepted: Option<(Signed<Succession>, Signed<Card>)>,
     /// From that answer until a failure.
@@ -67,6 +72,7 @@ pub async fn drive(local: LocalTenure, number: u64, attempt: Attempt, courier: A
         courier: courier.clone(),
         group,
         heads: Hash::ZERO,
+        deposited: 0,
         accepted,
         sender,
         foreteller,
@@ -111,6 +117,11 @@ impl Driver {
                     .await
                     .map(|_| Done::Yes)?
             }
+            Task::SendDeposits => {
+                let frozen = (&self.group, self.sealing()?);
+                send_deposits(&self.local, &self.courier, frozen, &mut self.deposited).await?;
+                Done::Yes
+            }
             Task::SendSeals { is_bulk } => self.send_seals(is_bulk).await?,
             Task::Ask(question) => self.ask(question).await?.into(),
             Task::Commit(step) => self.commit(step).await?,
@@ -126,6 +137,10 @@ impl Driver {
 
     fn sender(&mut self) -> Result<&mut Sender, Failure> {
         self.sender.as_mut().ok_or_else(|| again("the target has not accepted"))
+    }
+
+    fn sealing(&self) -> Result<Sealing, Failure> {
+        self.group.sealing(self.heads).ok_or_else(|| again("the target has not accepted"))
     }
 
     async fn call(&self, request: PeerRequest) -> Result<PeerFrame, Failure> {
@@ -347,10 +362,7 @@ impl Driver {
                 SourceStep::Accepted { succession, card }
             }
             Step::Freeze(release_by) => SourceStep::FreezeUntil(release_by),
-            Step::Release => {
-                let salt = self.local.replica().host.random.bytes();
-                SourceStep::Release { heads: self.heads, salt }
-            }
+            Step::Release => SourceStep::Release { heads: self.heads, salt: self.sealing()?.salt },
             Step::Activated => {
                 tracing::info!(group = %self.local.id.group, "handed off");
                 SourceStep::Activated

@@ -17,7 +17,7 @@ use self::pacing::{NOTICE_PASSES, Pacing, notice};
 use self::tasks::{Done, Gauges, Question, Seen, Stage, Step, Task};
 use super::clocks;
 use super::courier::{Failure, again};
-use super::remainder::LEFT_BYTES_MAX;
+use super::remainder::{LEFT_BYTES_MAX, STREAMS_MAX};
 use super::sender::REQUESTS_MAX;
 
 /// An attempt is aborted after so many passes. One that breaks off counts too, if it won more time:
@@ -172,7 +172,8 @@ impl Source {
             (SendRemainder, _) | (Ask(ConfirmsMore), Yes) => Ask(PromiseCovers),
             (Ask(PromiseCovers), No) => Ask(ConfirmsMore),
             (Ask(ConfirmsMore), No) => Ask(IsReady),
-            (Ask(PromiseCovers | IsReady), Yes) => Commit(Step::Release),
+            (Ask(IsReady), Yes) if self.seen.streams > STREAMS_MAX => SendDeposits,
+            (Ask(PromiseCovers | IsReady) | SendDeposits, Yes) => Commit(Step::Release),
 
             // Its word that it has activated does not end the repeats. Only `IsSettled` does.
             (SendSeals { .. }, Yes) if is_activated => return Err(not_settled()),

@@ -33,6 +33,8 @@ pub enum Task {
     Trickle { number: u32, due: Instant },
     /// Sets off the rest of the frozen group.
     SendRemainder,
+    /// Has the ready target keep all [deposits](crate::handoff::deposits).
+    SendDeposits,
     /// Sends what the target lacks of a released group, with the seals. `Yes` if it has activated.
     SendSeals { is_bulk: bool },
     /// `Yes` or `No`.
@@ -54,6 +56,7 @@ impl Task {
             Self::Commit(Step::Freeze(_)) => "freezing",
             Self::SendRemainder => "frozen",
             Self::Ask(Question::ConfirmsMore) => "the promise does not cover the rest",
+            Self::SendDeposits => "depositing the seals",
             Self::SendSeals { .. } => "released",
             _ => return None,
         })

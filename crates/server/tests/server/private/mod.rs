@@ -2,6 +2,7 @@
 
 pub mod access;
 pub mod blocks;
+mod carried_seals;
 pub mod circles;
 pub mod ended_access;
 pub mod erasure;

@@ -1,0 +1,111 @@
+//! Brings a frozen group's [deposits](guildhall_machine::Deposits) to the target, which makes the seals from
+//! them if a [parcel](super::parcels) is all that can reach it after the release.
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
+use guildhall_copy::{Part, Pass, Sizes};
+use guildhall_machine::{
+    Command, DEPOSIT_BYTES_MAX, Group, NextStep, Outcome, Sealing, TargetStep,
+};
+use guildhall_protocol::{Handoff, HandoffOutcome, Parcel, PublicKey, StreamId, Time, encode};
+use guildhall_replica::peer::{PeerFrame, PeerRequest};
+use guildhall_replica::{Answer, bad_request};
+
+use super::courier::{Courier, Failure, Pace, again};
+use super::import::{admit_owed, incoming};
+use super::target::{admit_piece, copy};
+use crate::LocalTenure;
+
+/// Under way at once. It begins with one, so that a slow link shows progress before writers are let go.
+const REQUESTS_MAX: usize = 16;
+
+/// The source's end. `taken` counts those that the target has, over all tries: each prolongs the freeze once.
+pub async fn send_deposits(
+    local: &LocalTenure,
+    courier: &Courier,
+    (group, sealing): (&Arc<Group>, Sealing),
+    taken: &mut usize,
+) -> Result<(), Failure> {
+    let (host, tenure, attempt) = (&local.replica().host, local.id.next(), group.tenure.attempt);
+    let send = |(number, streams): (u32, Vec<StreamId>)| async move {
+        let (group, salt) = (group.clone(), host.random.bytes());
+        let deposit = host.threads.read(move || group.deposit(sealing, &streams, salt)).await;
+        let deposit = deposit.ok_or(Failure::Final(HandoffOutcome::CopyFailed))?;
+        let request = PeerRequest::Deposit { tenure, attempt, number, deposit };
+        courier.send(&request, Pace::Urgent).await
+    };
+    let mut left = (0..).zip(group.deposits_streams()).skip(*taken);
+    let mut requests = FuturesOrdered::new();
+    loop {
+        let room = (*taken + 1).min(REQUESTS_MAX) - requests.len();
+        requests.extend(left.by_ref().take(room).map(send));
+        match requests.next().await.transpose()? {
+            Some(PeerFrame::Yes) => *taken += 1,
+            Some(_) => return Err(again("the target did not say that it has taken a deposit")),
+            None => return Ok(()),
+        }
+        courier.patience.prolong_freeze();
+    }
+}
+
+/// The target's end. Its promise covers them, as it does the seals.
+pub async fn take_deposit(
+    local: &LocalTenure,
+    caller: PublicKey,
+    attempt: u64,
+    (number, deposit): (u32, Parcel),
+) -> Answer<PeerFrame> {
+    let bytes = encode(&deposit).len();
+    if bytes > DEPOSIT_BYTES_MAX {
+        return Err(bad_request("the deposit is too large"));
+    }
+    let _ticket = admit_piece(local, caller, attempt, bytes).await?;
+    let view = local.shard().view();
+    let (held, _) = incoming(&view, local.id, attempt, caller).ok_or(PeerFrame::No)?;
+    admit_owed(local, held, caller, bytes)?;
+    let step = TargetStep::Deposit(number, deposit);
+    let outcome =
+        local.shard().propose(&Command::Target { tenure: local.id, attempt, step }).await?;
+    Ok(if matches!(outcome, Outcome::Done) { PeerFrame::Yes } else { PeerFrame::No })
+}
+
+/// Imports the seals of a release at `time`, as if `source` had sent them, and then its `record`.
+/// `No` if the deposits do not give them.
+pub async fn redeem(
+    local: &LocalTenure,
+    (source, held): (PublicKey, &Arc<Group>),
+    (sealing, time): (Sealing, Time),
+    record: Handoff,
+) -> Answer<PeerFrame> {
+    let take = |runs, then| copy(local, source, held.tenure.arrival, (runs, Vec::new()), then);
+    for (number, streams) in (0..).zip(held.deposits_streams()) {
+        let runs = missing_seals(local, number, (sealing, time), streams).await?;
+        if !runs.is_empty() && !matches!(take(runs, NextStep::Wait).await?, PeerFrame::Yes) {
+            return Ok(PeerFrame::No);
+        }
+    }
+    take(Vec::new(), NextStep::Activate(record)).await
+}
+
+/// Those that one deposit gives, and that the copy still lacks.
+async fn missing_seals(
+    local: &LocalTenure,
+    number: u32,
+    release: (Sealing, Time),
+    streams: Vec<StreamId>,
+) -> Answer<Vec<Part>> {
+    let (view, id) = (local.shard().view(), local.id);
+    let read = move |archive: &_, reach| {
+        let pass = || {
+            let held = view.groups.get(&id).filter(|it| it.tenure.incoming().is_some())?;
+            let open = streams.iter().filter(|it| !held.has_received_seal(it));
+            let sizes = Sizes::from_iter(open.map(|it| (*it, held.received(it))));
+            let deposit = view.deposits.get(&(id, number)).filter(|_| !sizes.is_empty())?;
+            Some(Pass::of_streams(Arc::new(held.sealed_by(deposit, release, &streams)?), &sizes))
+        };
+        pass().map_or(Ok(Vec::new()), |pass| Ok(pass.next(archive, reach)?.0))
+    };
+    Ok(local.shard().state.read_for_copy(read).await?)
+}
