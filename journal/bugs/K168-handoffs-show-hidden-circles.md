@@ -1,6 +1,6 @@
 # K168: two requests around a handoff show something of hidden circles
 
-**Outcome: the first is closed, since [no circle is compared](../decisions/erasing-former-copies.md). The second is a [stated limit](../../docs/promises.md#stated-limits).** The rest is as it was written before that.
+**Outcome: the first is closed, since [no circle is compared](../decisions/erasing-former-copies.md). The second is [fixed](#the-fix).** The rest is as it was written before that.
 
 **Open, and no fix was tried.** Found by a second reader, a model, among the promises: each had been written there as an exception. Shown on simulated time only.
 
@@ -29,3 +29,21 @@ It is an open bug, and no limit. **No fix has been built, for lack of time.** Th
 | Carry only the signatures | More fit in a parcel, and the count still grows. |
 | One signature over the root of all heads | Constant, and it would shorten K57's pause. But a seal's proof would show the number of streams unless padded, and it is a new stream format. |
 | Send the seals encrypted before the release, and carry only their key | Constant, with no change for readers. The target must store them, the freeze must fix their time, and it must be allowed to last until they have crossed. Try this first. |
+
+## The fix
+
+The last design was built, as [deposits](../decisions/depositing-seals.md). The rounds showed two more things, which were found by reading:
+
+- A target that had the remainder already needed one round fewer, which follows from what was written in the last moments.
+- An owner who kept a parcel from before the release got `Done` for it if over 512 KiB had been written since, in any circle.
+
+So there are now always three rounds: a summons, the remainder even if that is empty, and the seals or their key. The owner's first parcel says nothing, so it cannot be stale. No client or home had to change.
+A target with no usable deposits still takes the seals 1,025 at a time, so that a release which 0.5.0 logged can be finished.
+
+**Wrong turns.** The salt was first a hash of all heads. Four tests that compare two worlds byte for byte failed, rightly: the visible seal then differed with hidden circles.
+And a deadline 300 s ahead left no second to spare, so a release must now follow its promise within 240 s.
+
+**Cost.** One or two more rounds for a carrier. Past 1,024 streams each seal is signed twice, and 64 more bytes cross for it while writes wait, which lengthens [K57](K57-one-member-uses-up-the-disk.md)'s pause.
+The freeze may last 3 s after each deposit, or enough circles would make every handoff fail. A seal's deadline shows how many seconds lay between the promise and the release. That, and how long the last round takes, are [K65](K65-time-shows-hidden-circles.md).
+
+**Tests.** `crates/server/tests/server/private/carried_seals.rs`. The first replaces the expected failure, and compares sizes too. No case on real processes shows this bug: `limits/18` times a handoff, which is K65.

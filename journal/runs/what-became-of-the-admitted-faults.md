@@ -69,7 +69,7 @@ A reading of 0.5.0's journal and manual, by a model, listed each fault that they
 | K68 | Servers parted at the release | Fixed if a member or home reaches both |
 | K119 | `Full` weighs hidden circles | Open. No attempt was built. |
 | K65 | Time and `Busy` weigh them | Open. No attempt was built. |
-| K168 | Parcels weigh them | Open, and wider since K68's fix. No attempt was built. |
+| K168 | Parcels weigh them | Fixed: three rounds of one size each, for any group |
 | K63, K331 | A right that was taken back | Impossible below a floor. Open above it. |
 | K432 | A stolen key and a loss | Fixed where a home answers. Open otherwise. |
 | K758 | Eight keys of a former member | Fixed |
@@ -125,7 +125,7 @@ A reading of 0.5.0's journal and manual, by a model, listed each fault that they
 |---|---|---|
 | Z1 | Whether a declared loss is the one exception to *Saved* | That it is. K6 and K62 are open bugs. `--accept-loss` only admits what a source has already lost. |
 | Z2, Z5 | Whether a position can have two commits | That it cannot. K6, K61, K721 and K723 are open bugs. |
-| Z3 | Whether a response shows hidden circles | That none does. K65, K119 and K168 are open bugs. |
+| Z3 | Whether a response shows hidden circles | That none does. K65 and K119 are open bugs. |
 | Z4 | Whether a joiner trusts a hint | Never for what is true. Nobody can know that they are current while they hear from nobody who knows better. The age of a vouch is K61. |
 | Z6 | Whether every other past leaves evidence | Not settled. A history that is merely shorter still has no portable proof. |
 | Z7 | Whether a refused entry can be saved | Only after a source has lied, which looks like an entry that was never sent |

@@ -1,5 +1,5 @@
 //! The signatures of a handoff's seals, which a source with many streams *deposits* at the target before
-//! it releases the group. They are encrypted under the release's salt, so an attempt that is aborted leaves
+//! it releases the group. They are encrypted, so an attempt that is aborted leaves
 //! nothing to use, and what must cross after the release has one size for any number of circles.
 
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::history::Stream;
-use crate::{Group, Outcome, TenureId, View};
+use crate::{Group, Outcome, Phase, TenureId, View};
 
 /// The streams of one deposit, which takes 16 KiB. Deposits are numbered in the order of their streams.
 pub const DEPOSIT_STREAMS: usize = 256;
@@ -21,7 +21,7 @@ pub const DEPOSIT_BYTES_MAX: usize = (DEPOSIT_STREAMS + 1) * size_of::<Signature
 /// Those of a log's ready copies, by their numbers.
 pub type Deposits = OrdMap<(TenureId, u32), Parcel>;
 
-/// With the final heads, this fixes the entry of every seal. It is secret until the release.
+/// With the final heads, this fixes the entry of every seal.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Sealing {
     pub salt: Salt,
@@ -29,11 +29,15 @@ pub struct Sealing {
     pub server: PublicKey,
 }
 
-impl Sealing {
-    fn key(&self) -> SecretKey {
-        SecretKey::from_seed(hash(Tag::Server, &("deposit", self.salt)).0)
-    }
+/// What a target needs to make the seals from its deposits.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Release {
+    sealing: Sealing,
+    time: Time,
+    key: SecretKey,
+}
 
+impl Sealing {
     /// The unsigned entry that ends `stream`.
     pub(super) fn entry(&self, stream: &Stream, key: &SecretKey) -> Entry {
         let (position, previous) = (stream.size(), stream.tip().previous());
@@ -43,12 +47,25 @@ impl Sealing {
 }
 
 impl Group {
-    /// How the source seals these final `heads`. Every leader finds the same, also after the release.
-    pub fn sealing(&self, heads: Hash) -> Option<Sealing> {
+    /// How the frozen source seals. Every leader finds the same, also after the release.
+    pub fn sealing(&self) -> Option<Sealing> {
         let (attempt, deadline) = (self.tenure.outgoing()?, self.tenure.release_by);
         let successor = attempt.accepted.as_ref()?.0.value.key;
-        let secret = hash(Tag::Server, &("release", &self.tenure.key, successor, heads, deadline));
+        let secret = hash(Tag::Server, &("release", &self.tenure.key, successor, deadline));
         Some(Sealing { salt: *secret.0.first_chunk()?, deadline, server: attempt.target.server })
+    }
+
+    /// What opens the deposits for just these final `heads`. It is secret until they are released.
+    pub fn deposits_key(&self, heads: Hash) -> SecretKey {
+        let terms = ("deposits", &self.tenure.key, self.tenure.attempt, self.sealing(), heads);
+        SecretKey::from_seed(hash(Tag::Server, &terms).0)
+    }
+
+    /// That of a source which has released the group.
+    pub fn release(&self) -> Option<Release> {
+        matches!(self.tenure.phase, Phase::Released { .. }).then_some(())?;
+        let key = self.deposits_key(self.unsealed_heads_digest());
+        Some(Release { sealing: self.sealing()?, time: self.group_wide()?.tip().time(), key })
     }
 
     /// The streams of each deposit.
@@ -58,30 +75,30 @@ impl Group {
     }
 
     /// The frozen source's deposit for `streams`. `salt` must be random.
-    pub fn deposit(&self, sealing: Sealing, streams: &[StreamId], salt: Salt) -> Option<Parcel> {
-        let (group, own, key) = (self.id().group, &self.tenure.key, sealing.key());
+    pub fn deposit(&self, key: &SecretKey, streams: &[StreamId], salt: Salt) -> Option<Parcel> {
+        let (group, own, sealing) = (self.id().group, &self.tenure.key, self.sealing()?);
         let sign = |id: &StreamId| {
             Some(sealing.entry(self.streams.get(id)?, own).signed(own, group, *id).signature)
         };
         let signatures: Vec<_> = streams.iter().map(sign).collect::<Option<_>>()?;
-        Parcel::pack(&encode(&signatures), 0, (&key, key.public()), salt)
+        Parcel::pack(&encode(&signatures), 0, (key, key.public()), salt)
     }
 
-    /// A ready copy in which `streams` end as they did at the source, after a release at `time`.
+    /// A ready copy in which `streams` end as they did at the source.
     /// No signature is checked, so it is good only for reading the seals from.
     pub fn sealed_by(
         &self,
         deposit: &Parcel,
-        (sealing, time): (Sealing, Time),
+        Release { sealing, time, key }: &Release,
         streams: &[StreamId],
     ) -> Option<Self> {
-        let (key, chain, mut sealed) = (sealing.key(), &self.tenure.chain, self.clone());
-        let signatures: Vec<Signature> = decode(&deposit.open(key.public(), &key)?).ok()?;
+        let (chain, mut sealed) = (&self.tenure.chain, self.clone());
+        let signatures: Vec<Signature> = decode(&deposit.open(key.public(), key)?).ok()?;
         for (id, signature) in streams.iter().zip(signatures) {
             let (stream, author) = (sealed.streams.get_mut(id)?, chain.current().key);
-            let entry = Entry { author, signature, ..sealing.entry(stream, &key) };
+            let entry = Entry { author, signature, ..sealing.entry(stream, key) };
             let hashes = entry.hashes(chain.group(), *id);
-            Arc::make_mut(stream).commit(chain, entry, &hashes, time, None).ok()?;
+            Arc::make_mut(stream).commit(chain, entry, &hashes, *time, None).ok()?;
         }
         Some(sealed)
     }

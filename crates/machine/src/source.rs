@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use guildhall_protocol::limits::{CHAIN_RECORDS_MAX, DEADLINE_S_MAX};
 use guildhall_protocol::{
-    Content, Handoff, HandoffOutcome, Record, Refusal, Salt, SecretKey, Tag, Time, hash,
+    Content, Handoff, HandoffOutcome, Record, Refusal, Salt, SecretKey, Time,
 };
 
 use super::format::Rule;
@@ -58,7 +58,7 @@ impl View {
             }
             (SourceStep::FreezeUntil(end), Phase::Copying(now)) if now.accepted.is_some() => {
                 self.commit_former_cards(id, changes)?;
-                Arc::make_mut(&mut self.group_mut(id)?.tenure).release_by = end.min(deadline_max);
+                Arc::make_mut(&mut self.group_mut(id)?.tenure).release_by = end;
                 Phase::Frozen(now)
             }
             // The target might refuse such seals, and nothing could take the group back.
@@ -66,9 +66,6 @@ impl View {
                 if !(time..=deadline_max).contains(&tenure.release_by) =>
             {
                 tracing::warn!(group = %id.group, "aborted a handoff whose release came too late");
-                // The ancestry would pass a part of the salt on, and that opens the deposits.
-                let other = *hash(Tag::Server, &("abort", salt)).0.first_chunk()?;
-                let salt = if is_ahead { other } else { salt };
                 self.abort(id, &now, HandoffOutcome::Stalled, salt, changes)?;
                 Phase::Serving
             }

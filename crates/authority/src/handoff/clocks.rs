@@ -1,5 +1,6 @@
 //! Whether two servers' times let a group pass from one to the other.
 
+use guildhall_protocol::limits::DEADLINE_S_MAX;
 use guildhall_protocol::{ClockFault, Time};
 use guildhall_replica::peer::FOREIGN_LEAD_S_MAX;
 
@@ -7,8 +8,8 @@ use guildhall_replica::peer::FOREIGN_LEAD_S_MAX;
 /// the deadlines of entries come so much sooner.
 const TARGET_LEAD_S_MAX: u32 = 60;
 /// A release follows its promise within this. It is less than any leap that misdates commits, so
-/// the target knows of all that have.
-const RELEASE_WAIT_S: u32 = 300;
+/// the target knows of all that have. Its end is also the seals' deadline, which must not be too far.
+const RELEASE_WAIT_S: u32 = DEADLINE_S_MAX - MARGIN_S;
 /// The seals stay this far short of the target's limit, since its replicas' times differ a little.
 const MARGIN_S: u32 = 60;
 

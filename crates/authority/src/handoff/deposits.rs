@@ -7,9 +7,9 @@ use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use guildhall_copy::{Part, Pass, Sizes};
 use guildhall_machine::{
-    Command, DEPOSIT_BYTES_MAX, Group, NextStep, Outcome, Sealing, TargetStep,
+    Command, DEPOSIT_BYTES_MAX, Group, NextStep, Outcome, Release, TargetStep,
 };
-use guildhall_protocol::{Handoff, HandoffOutcome, Parcel, PublicKey, StreamId, Time, encode};
+use guildhall_protocol::{Handoff, HandoffOutcome, Hash, Parcel, PublicKey, StreamId, encode};
 use guildhall_replica::peer::{PeerFrame, PeerRequest};
 use guildhall_replica::{Answer, bad_request};
 
@@ -25,13 +25,13 @@ const REQUESTS_MAX: usize = 16;
 pub async fn send_deposits(
     local: &LocalTenure,
     courier: &Courier,
-    (group, sealing): (&Arc<Group>, Sealing),
+    (group, heads): (&Arc<Group>, Hash),
     taken: &mut usize,
 ) -> Result<(), Failure> {
     let (host, tenure, attempt) = (&local.replica().host, local.id.next(), group.tenure.attempt);
     let send = |(number, streams): (u32, Vec<StreamId>)| async move {
-        let (group, salt) = (group.clone(), host.random.bytes());
-        let deposit = host.threads.read(move || group.deposit(sealing, &streams, salt)).await;
+        let (group, key, salt) = (group.clone(), group.deposits_key(heads), host.random.bytes());
+        let deposit = host.threads.read(move || group.deposit(&key, &streams, salt)).await;
         let deposit = deposit.ok_or(Failure::Final(HandoffOutcome::CopyFailed))?;
         let request = PeerRequest::Deposit { tenure, attempt, number, deposit };
         courier.send(&request, Pace::Urgent).await
@@ -71,17 +71,17 @@ pub async fn take_deposit(
     Ok(if matches!(outcome, Outcome::Done) { PeerFrame::Yes } else { PeerFrame::No })
 }
 
-/// Imports the seals of a release at `time`, as if `source` had sent them, and then its `record`.
+/// Imports the seals of `release`, as if `source` had sent them, and then its `record`.
 /// `No` if the deposits do not give them.
 pub async fn redeem(
     local: &LocalTenure,
     (source, held): (PublicKey, &Arc<Group>),
-    (sealing, time): (Sealing, Time),
+    release: Release,
     record: Handoff,
 ) -> Answer<PeerFrame> {
     let take = |runs, then| copy(local, source, held.tenure.arrival, (runs, Vec::new()), then);
     for (number, streams) in (0..).zip(held.deposits_streams()) {
-        let runs = missing_seals(local, number, (sealing, time), streams).await?;
+        let runs = missing_seals(local, number, release.clone(), streams).await?;
         if !runs.is_empty() && !matches!(take(runs, NextStep::Wait).await?, PeerFrame::Yes) {
             return Ok(PeerFrame::No);
         }
@@ -93,7 +93,7 @@ pub async fn redeem(
 async fn missing_seals(
     local: &LocalTenure,
     number: u32,
-    release: (Sealing, Time),
+    release: Release,
     streams: Vec<StreamId>,
 ) -> Answer<Vec<Part>> {
     let (view, id) = (local.shard().view(), local.id);
@@ -103,7 +103,7 @@ async fn missing_seals(
             let open = streams.iter().filter(|it| !held.has_received_seal(it));
             let sizes = Sizes::from_iter(open.map(|it| (*it, held.received(it))));
             let deposit = view.deposits.get(&(id, number)).filter(|_| !sizes.is_empty())?;
-            Some(Pass::of_streams(Arc::new(held.sealed_by(deposit, release, &streams)?), &sizes))
+            Some(Pass::of_streams(Arc::new(held.sealed_by(deposit, &release, &streams)?), &sizes))
         };
         pass().map_or(Ok(Vec::new()), |pass| Ok(pass.next(archive, reach)?.0))
     };

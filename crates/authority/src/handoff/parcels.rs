@@ -7,9 +7,9 @@
 use std::sync::Arc;
 
 use guildhall_copy::{CHUNK_BYTES, Part, Pass, Sizes};
-use guildhall_machine::{Group, NextStep, Phase, Refused, Sealing, TenureId};
+use guildhall_machine::{Group, NextStep, Phase, Refused, Release, TenureId};
 use guildhall_protocol::{
-    Delivery, Frame, Handoff, Parcel, Problem, PublicKey, Record, Signed, Time, decode_weighed,
+    Delivery, Frame, Handoff, Parcel, Problem, PublicKey, Record, Signed, decode_weighed,
     encode_versioned,
 };
 use guildhall_replica::peer::PeerFrame;
@@ -35,7 +35,7 @@ enum Need {
     Remainder(Option<Sizes>),
     Seals(Sizes),
     /// What opens its [deposits](super::deposits).
-    Sealing,
+    Release,
 }
 
 /// What a source packs.
@@ -43,7 +43,7 @@ enum Need {
 enum Supply {
     Summons,
     Runs((Vec<Part>, Vec<Refused>), NextStep),
-    Sealing((Sealing, Time), Handoff),
+    Release(Release, Handoff),
 }
 
 /// How far a carrier has come at the target.
@@ -144,7 +144,7 @@ async fn take(
         Supply::Runs(runs, then) => {
             (copy(local, source, held.tenure.arrival, runs, then).await, Round::Supplied)
         }
-        Supply::Sealing(release, record) => {
+        Supply::Release(release, record) => {
             (redeem(local, (source, held), release, record).await, Round::Redeemed)
         }
     };
@@ -169,7 +169,7 @@ fn next_need(local: &LocalTenure, round: Round) -> Frame {
                 Round::Unsummoned => Need::Summons,
                 _ if incoming.is_promised() => Need::Remainder(Some(sizes())),
                 Round::Summoned => Need::Remainder(None),
-                Round::Supplied if local.shard().view().has_deposits(&held) => Need::Sealing,
+                Round::Supplied if local.shard().view().has_deposits(&held) => Need::Release,
                 Round::Supplied | Round::Redeemed => Need::Seals(sizes()),
             };
             let source = tenure.chain.current().key;
@@ -205,11 +205,7 @@ async fn supply(local: &LocalTenure, held: Arc<Group>, need: Need) -> Answer<Fra
             // A release that an earlier format logged has no deposits.
             (runs, _) => request(runs, NextStep::Wait),
         },
-        Need::Sealing => {
-            let sealing = held.sealing(held.unsealed_heads_digest());
-            let time = held.group_wide().map(|stream| stream.tip().time());
-            Supply::Sealing(sealing.zip(time).ok_or(Frame::Done)?, record.clone())
-        }
+        Need::Release => Supply::Release(held.release().ok_or(Frame::Done)?, record.clone()),
     };
     let size = if matches!(supply, Supply::Summons) { 0 } else { SUPPLY_BYTES };
     Ok(pack(local, &held, record.succession.value.key, &encode_versioned(&supply), size))

@@ -4,9 +4,7 @@ use std::sync::Arc;
 
 use guildhall_copy::CHUNK_BYTES;
 use guildhall_flow::{RETRY_MAX, backoff};
-use guildhall_machine::{
-    Attempt, Command, Group, Misdated, NextStep, Outcome, Phase, Sealing, SourceStep,
-};
+use guildhall_machine::{Attempt, Command, Group, Misdated, NextStep, Outcome, Phase, SourceStep};
 use guildhall_protocol::{Card, Claim, HandoffOutcome, Hash, Record, Signed, Succession};
 use guildhall_replica::peer::{PeerFrame, PeerRequest, ReplicaRequest, all_replicas_say};
 use tokio::sync::oneshot;
@@ -118,7 +116,7 @@ impl Driver {
                     .map(|_| Done::Yes)?
             }
             Task::SendDeposits => {
-                let frozen = (&self.group, self.sealing()?);
+                let frozen = (&self.group, self.heads);
                 send_deposits(&self.local, &self.courier, frozen, &mut self.deposited).await?;
                 Done::Yes
             }
@@ -137,10 +135,6 @@ impl Driver {
 
     fn sender(&mut self) -> Result<&mut Sender, Failure> {
         self.sender.as_mut().ok_or_else(|| again("the target has not accepted"))
-    }
-
-    fn sealing(&self) -> Result<Sealing, Failure> {
-        self.group.sealing(self.heads).ok_or_else(|| again("the target has not accepted"))
     }
 
     async fn call(&self, request: PeerRequest) -> Result<PeerFrame, Failure> {
@@ -362,7 +356,10 @@ impl Driver {
                 SourceStep::Accepted { succession, card }
             }
             Step::Freeze(release_by) => SourceStep::FreezeUntil(release_by),
-            Step::Release => SourceStep::Release { heads: self.heads, salt: self.sealing()?.salt },
+            Step::Release => {
+                let sealing = self.group.sealing().expect("a freeze follows an acceptance");
+                SourceStep::Release { heads: self.heads, salt: sealing.salt }
+            }
             Step::Activated => {
                 tracing::info!(group = %self.local.id.group, "handed off");
                 SourceStep::Activated

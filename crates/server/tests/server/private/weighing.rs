@@ -1,6 +1,9 @@
-//! Expected failures: what a handoff shows of hidden circles.
+//! Expected failures: what a handoff and a shared limit show of hidden circles.
 
-use guildhall_protocol::Policy;
+use futures::StreamExt;
+use futures::future::join_all;
+use guildhall_host::{Handler, Incoming, Route};
+use guildhall_protocol::{Frame, Policy, Problem};
 use guildhall_testhost::Uplink;
 
 use crate::harness::*;
@@ -29,4 +32,37 @@ fn a_handoffs_duration_does_not_tell_the_owner_how_busy_a_hidden_circle_is() {
         busy <= 2 * quiet,
         "K65: a handoff's duration weighed a hidden circle: {quiet:?}, {busy:?}"
     );
+}
+
+/// Whether a member's long message gets `Busy`, just after so many requests to hidden circles.
+async fn is_refused_behind(hidden_requests: usize) -> bool {
+    let scene = Scene::new(Policy::Full).await;
+    let (site, wire, long) = (&scene.first, scene.wire(None), text(&"x".repeat(60_000)));
+    let (member, insider) = (scene.member().await, scene.member().await);
+    let hidden = insider.group.create_circle("hidden", Policy::Full).await.unwrap();
+    let link = Uplink { bits_per_s: Some(100_000_000), ..Uplink::default() };
+    site.each(|node| scene.world.set_uplink(&[node.address()], link));
+    let request =
+        |user: &User, stream| wire.submit(vec![wire.entry(&user.key, stream, long.clone())]);
+    let load = join_all((0..hidden_requests).map(|_| {
+        let body = request(&insider, hidden).to_bytes();
+        let call = Incoming { origin: None, caller: None, route: Route::Client, body };
+        site.server(site.leader()).handle(call).count()
+    }));
+    let own = request(&member, scene.stream);
+    tokio::select! {
+        biased;
+        never = async { (load.await, std::future::pending().await).1 } => never,
+        answer = wire.call((site, site.leader()), &own) => {
+            matches!(answer, Frame::Problem(Problem::Busy { .. }))
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "K65: `Busy` showed a hidden circle's writes")]
+fn no_refusal_shows_that_a_hidden_circle_has_filled_a_queue() {
+    lift_quotas();
+    assert!(!run(is_refused_behind(0)));
+    assert!(!run(is_refused_behind(1200)), "K65: `Busy` showed a hidden circle's writes");
 }
