@@ -28,4 +28,24 @@ Groups filled the memory at default quotas. Then 108 members sent messages of 50
 | Stated as `memory.high` | The resident peak was 309 MiB, and all replicas started again |
 | Set by `ulimit -d` | One replica failed to allocate at about 293 MiB resident. All started again. |
 
-**The second is open, with no test.** That limit counts address space, of which the allocator and the stacks hold some 200 MiB that is not in use. To count on less of such a limit would refuse groups that fit today. It was not tried.
+## Under `ulimit -d`: fixed
+
+That limit counts what is set aside for writing, whether used or not. mimalloc reserves arenas of 128 MiB, and a page of 4 MiB for each thread and size of large block. Each thread's stack counts for 2 MiB.
+
+The load was 22,500 circles, 144 members who sent 50 kB as fast as they could, and 12 audits, at 512 MiB. One run each, on a busy machine.
+
+| Option | Cores | Outcome |
+|---|---|---|
+| None, with 25,300 circles | 32 | Two replicas died at about 180 MiB resident, before any message was saved |
+| None | 4 | Two died after 221 messages |
+| Arenas of 32 MiB | 4 | Two died after 208 |
+| Arenas and pages committed on demand | 4 | Two died after 884. What is freed stays counted. |
+| No arenas, and pages committed on demand | 4 | One died after 10,358, at about 345 MiB resident |
+| Count on three quarters of the limit | | Dropped: it lowers the default quotas that the manual states |
+| **No arenas, pages on demand, and a core for each 256 MiB** | 2 | None died in 330 s, with 14,106 messages. The peak was 459 MiB of the limit. |
+
+The last applies under a limit on data of less than 4 GiB. Setting it at the top of `main` did nothing, since Rust has allocated by then.
+
+**Cost.** Such a process uses fewer cores, and calls the system for each page. That was not timed. No other process changes.
+
+**Test.** `a_replica_leaves_three_quarters_of_the_limit_for_what_is_in_use`. Without the fix 229 MiB counted while 10 were in use. `ulimit -v` counts even what cannot be written, and was not tried.

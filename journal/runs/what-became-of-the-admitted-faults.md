@@ -27,7 +27,7 @@ A reading of 0.5.0's journal and manual, by a model, listed each fault that they
 | K782 | Entries that land late | Fixed for a leave on one device. Open otherwise. |
 | K756 | `key replace` that only caught up | Fixed |
 | K250, K524 | A dead copy is folded at each start | Fixed for steps between its runs. Open for a promised copy, an early checkpoint and logs of 0.4.0. |
-| K522 | Full groups and long messages at 512 MiB | Run: a peak of 309 MiB. Open under `ulimit`, with no test. |
+| K522 | Full groups and long messages at 512 MiB | Run: a peak of 309 MiB. Fixed under `ulimit -d`. |
 | K794 | A stopped command holds the lock | Fixed |
 | K442 | A stolen moderator's key | Open, with designs on paper |
 | K55 | A backlog after a long outage | Open, not reached |

@@ -12,6 +12,26 @@ use libmimalloc_sys as mi;
 /// Every block of mimalloc's is a whole number of words, and begins at one.
 const PLAIN_ALIGNMENT: usize = size_of::<usize>();
 
+/// Runs before `main`, by when Rust has already allocated.
+#[cfg(target_os = "linux")]
+#[used]
+#[unsafe(link_section = ".init_array")]
+static AT_LOAD: extern "C" fn() = fit_data_limit;
+
+/// mimalloc sets aside over twice what is in use, all of which Linux's limit on data counts. Under a
+/// tight one it takes each page from the system as that fills.
+#[cfg(target_os = "linux")]
+extern "C" fn fit_data_limit() {
+    /// `mi_option_disallow_arena_alloc` and `mi_option_page_commit_on_demand`.
+    const OPTIONS: [mi::mi_option_t; 2] = [26, 40];
+    if guildhall_host::tight_data_limit_bytes().is_some() {
+        for option in OPTIONS {
+            // SAFETY: it stores one word, and there is no other thread yet.
+            unsafe { mi::mi_option_set_default(option, 1) }
+        }
+    }
+}
+
 /// See the module.
 pub struct Allocator;
 

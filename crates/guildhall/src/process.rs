@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
 use std::time::Duration;
 
+use guildhall_host::tight_data_limit_bytes;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -46,10 +47,14 @@ pub fn end_soon(end: impl FnOnce() + Send + 'static) {
     }));
 }
 
-/// How many cores the process should use: what it was told, or what its affinity and cgroup allow.
+/// How many cores the process should use: what it was told, or what its affinity and cgroup allow,
+/// and a limit on data leaves stacks for.
 pub fn cores() -> Outcome<usize> {
+    const DATA_BYTES_PER_CORE: u64 = 256 << 20;
     let Ok(told) = std::env::var(THREADS_VARIABLE) else {
-        return Ok(std::thread::available_parallelism().map_or(1, NonZero::get));
+        let allowed = std::thread::available_parallelism().map_or(1, NonZero::get);
+        let fitting = tight_data_limit_bytes().map(|it| it.div_ceil(DATA_BYTES_PER_CORE) as usize);
+        return Ok(fitting.map_or(allowed, |fitting| fitting.min(allowed)));
     };
     let wrong = |_| Failure::usage(format!("{THREADS_VARIABLE} is {told:?}, not a number from 1"));
     told.trim().parse().map(NonZero::get).map_err(wrong)

@@ -27,6 +27,11 @@ pub fn system_memory_bytes() -> u64 {
     own.into_iter().flatten().fold(stated_bytes(read), u64::min)
 }
 
+/// The limit of `ulimit -d`, unless it is ample. It counts what is set aside, whether used or not.
+pub fn tight_data_limit_bytes() -> Option<u64> {
+    getrlimit(Resource::Data).current.filter(|limit| *limit < AMPLE_BYTES)
+}
+
 /// What Linux's files say. A limit on any control group above the process binds it too.
 fn stated_bytes(read: impl Fn(&Path) -> Option<String>) -> u64 {
     let machine = read(Path::new("/proc/meminfo")).and_then(|text| {

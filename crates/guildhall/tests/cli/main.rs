@@ -4,6 +4,8 @@ mod administration;
 mod backups;
 mod balancer;
 mod certificates;
+#[cfg(target_os = "linux")]
+mod data_limit;
 mod dead_connections;
 mod demo;
 mod exit_codes;
