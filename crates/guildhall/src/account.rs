@@ -9,9 +9,10 @@ use guildhall_net::{HttpNet, NetOptions};
 use guildhall_protocol::limits::ADDRESSES_MAX;
 use guildhall_protocol::verify::VerifiedSnapshot;
 use guildhall_protocol::{Card, Evidence, GroupId, Hint, Phrase, Problem, Refusal};
+use rustix::fs::{FlockOperation, flock};
 use tokio::time::timeout;
 
-use crate::failure::{Failure, Kind, Outcome};
+use crate::failure::{Failure, Kind, OrFail, Outcome};
 use crate::group_file::GroupFile;
 use crate::joins::SavedJoins;
 use crate::keys::{Reach, SavedKeys};
@@ -55,6 +56,12 @@ impl Account {
         let waiting = || self.output.note("Waiting for another command that uses this profile.");
         self.home_lock = self.store.hold_home(hold, waiting)?;
         Ok(())
+    }
+
+    /// Turns a [`Hold::Change`] into a [`Hold::Keep`].
+    pub fn share_home(&self) -> Outcome {
+        let share = |lock| flock(lock, FlockOperation::NonBlockingLockShared);
+        self.home_lock.iter().try_for_each(share).cannot("keep the profile's home")
     }
 
     /// Ends that turn early.

@@ -163,6 +163,8 @@ async fn settle(account: &mut Account, home: Option<Home>, token: Option<String>
         account.as_newcomer();
     }
     account.store.move_home(home.as_ref())?;
+    // A join would now name the new home, so it need not wait for the other groups.
+    account.share_home()?;
     let mut groups =
         BTreeMap::from_iter(account.joins().groups()?.into_iter().map(|id| (id, None)));
     groups.extend(account.groups()?.into_iter().map(|(id, name)| (id, Some(name))));

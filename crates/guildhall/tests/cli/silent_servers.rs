@@ -50,3 +50,17 @@ fn a_silent_server_costs_a_change_of_home_one_time_out_for_all_its_groups() {
     let names = ada.column("group list", "name");
     assert!((0..SILENT).all(|number| names.contains(&format!("G{number}").into())), "{names:?}");
 }
+
+#[test]
+fn a_change_of_home_that_waits_for_a_silent_server_holds_up_no_join() {
+    let world = World::new();
+    let (gone, healthy) = (world.server("gone", 3), world.server("healthy", 3));
+    let ((_, link), bo) = (world.guild(&healthy), world.user("bo"));
+    bo.ok(&format!("group create Silent --server {}", gone.hint));
+    gone.process_ids().into_iter().for_each(|process| signal(process, Signal::STOP));
+    let changing = bo.spawn(&format!("--timeout 10m home change {} --handle bo", healthy.hint));
+    eventually("the profile has moved", || bo.column("home show", "handle") == ["bo"]);
+    bo.ok(&format!("join {link}"));
+    gone.process_ids().into_iter().for_each(|process| signal(process, Signal::CONT));
+    assert!(changing.wait().success());
+}
