@@ -53,6 +53,9 @@ pub struct Status {
     /// Groups that it released over a minute ago, to a target that has not begun, or no longer answers.
     #[serde(default)]
     pub stranded_groups: Vec<GroupId>,
+    /// Whether it has just started, and may hold requests while it listens for its groups' successors.
+    #[serde(default)]
+    pub is_listening: bool,
     /// Groups that it does not serve until one of their witnesses answers.
     #[serde(default)]
     pub unwitnessed_groups: Vec<GroupId>,
@@ -264,6 +267,7 @@ impl Server {
             superseded_groups: with(Stop::Superseded),
             disputed_groups: with(Stop::Disputed),
             stranded_groups: with(Stop::Stranded),
+            is_listening: self.authority.is_listening(),
             unwitnessed_groups: self.authority.unwitnessed_groups(),
             kept_orders: (groups().map(|group| group.id().group))
                 .filter(|group| self.replica.filed(*group).is_some_and(|it| it.order.is_some()))

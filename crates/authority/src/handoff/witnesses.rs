@@ -47,6 +47,15 @@ pub async fn inquire(authority: Arc<Authority>, shard: Shard) {
 }
 
 impl Authority {
+    /// Whether requests may still be held for a successor's call.
+    pub fn is_listening(&self) -> bool {
+        let mut logs = self.inquiries.iter().zip(&self.replica.shards);
+        self.listens_since.get().is_none_or(|since| since.elapsed() < LISTENING)
+            && logs.any(|(inquiry, shard)| {
+                !inquiry.has_ended() && shard.view().groups.values().any(|it| it.tenure.governs())
+            })
+    }
+
     /// What `witness` vouches for. One call serves all groups for a few seconds.
     pub(crate) async fn own_vouch(&self, witness: &Hint) -> Option<Arc<VouchTree>> {
         let fetch = async || {

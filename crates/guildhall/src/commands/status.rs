@@ -59,7 +59,8 @@ impl StatusCommand {
             let ask = |&(replica, port): &(_, _)| ask(&config, replica, Line { port, patience });
             let answers = Vec::from_iter(ports.iter().map(ask));
             let fronts = Fronts::heard(&config, &answers);
-            let all_serve = answers.iter().all(|answer| answer.as_ref().is_ok_and(Status::is_well));
+            let serves = |status: &Status| status.is_well() && !status.is_listening;
+            let all_serve = answers.iter().all(|answer| answer.as_ref().is_ok_and(serves));
             (all_serve && (is_restart || fronts.verdict().is_ok()), (answers, fronts))
         });
         let (of_replicas, of_server) =
@@ -140,6 +141,7 @@ fn describe(status: &Status) -> Vec<String> {
         short(status.server),
         match status.serving {
             true if status.holds_every_group() => "up, but EVERY GROUP IS HELD",
+            true if status.is_listening => "serving within 5 s",
             true => "serving",
             false => "NOT SERVING",
         },

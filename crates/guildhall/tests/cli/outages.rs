@@ -1,5 +1,7 @@
 //! What the command line says when a home or the authority behind it fails.
 
+use std::time::{Duration, Instant};
+
 use guildhall::local::LocalServer;
 use rustix::process::Signal;
 
@@ -49,4 +51,18 @@ fn a_user_whose_home_has_a_new_key_is_told_so() {
     start_on_word(&mut home, "begin");
     let (code, _, errors) = bo.run("send Guild hello", b"");
     assert!(code == 0 && errors.contains("another key answers"), "{code}: {errors}");
+}
+
+#[test]
+fn status_waits_for_as_long_as_a_start_holds_requests() {
+    let world = World::new();
+    let mut server = world.server("ember", 3);
+    let (ada, _) = world.guild(&server);
+    stop_all(&mut server, Signal::TERM);
+    let began = Instant::now();
+    start(&mut server);
+    let status = format!("status --wait 2m --config {}", server.config_file().display());
+    let listening = ada.column(&status, "is_listening");
+    assert!(began.elapsed() >= Duration::from_secs(5), "it passed while the server listened");
+    assert_eq!(listening, [false; 3]);
 }
