@@ -99,15 +99,12 @@ export class Hall {
   /** Runs until the user is in no stream. */
   async follow(session: Session): Promise<void> {
     byId("hall").hidden = false;
-    const { open, lastTenure } = this.kept;
+    const { open } = this.kept;
     if (session.snapshot.streams.some(({ state }) => state.head.stream === open)) this.select(open);
     this.composer.focus();
     if (session.snapshot.refusals.some((refusal) => refusal && refusal !== "AlreadyMember")) {
       this.notices.show("invite", "Part of this invite is no longer good.");
     }
-    const { chain } = this.group;
-    const copied = lastCopied(chain);
-    if (lastTenure && copied && !chain?.continues(lastTenure)) this.notices.show("handoff", describeLoss(copied));
     const offers = new Offers(this.group, this.people);
     const lost = new LostCommits(this.group, () => this.kept.save());
     byId("notice").after(offers.root, lost.root);
@@ -170,10 +167,17 @@ export class Hall {
       case "StreamRemoved":
         this.close(event.stream);
         break;
-      case "Handoff":
+      case "Handoff": {
         checks.showChain(event.chain, group);
-        this.notices.show("handoff", ...describeMove(event.chain, checks));
+        const words = describeMove(event.chain, checks);
+        if (words.length > 0) this.notices.show("handoff", ...words);
         break;
+      }
+      case "Lost": {
+        const copied = lastCopied(group.chain);
+        if (copied !== null) this.notices.show("handoff", describeLoss(copied));
+        break;
+      }
     }
   }
 

@@ -30,10 +30,10 @@ export function describeLoss(copied: number): string {
   return `The group has gone on from a copy. What was saved after ${new Date(copied * 1000).toLocaleString()} may be lost.`;
 }
 
+/** What a loss has taken is for `describeLoss`, if it has taken anything. */
 export function describeMove({ current: { copied, server }, tenures }: Chain, checks: Checks): (Node | string)[] {
-  if (copied !== null) return [describeLoss(copied)];
-  const name = checks.server(server);
-  if (tenures.at(-2)?.server === server)
-    return ["The group's server, ", name, ", has a new key. The owner signed for it."];
+  const [name, isSame] = [checks.server(server), tenures.at(-2)?.server === server];
+  if (copied !== null) return isSame ? [] : ["The group has gone on from a copy at ", name, "."];
+  if (isSame) return ["The group's server, ", name, ", has a new key. The owner signed for it."];
   return ["The group was just handed to ", name, ". The owner and both servers signed for it."];
 }

@@ -63,6 +63,15 @@ test("a loss that was declared while the page was closed is told at the next vis
   assert.deepEqual(await page.locator(".text, #notice p").allTextContents(), ["later"]);
 });
 
+test("a loss that took nothing raises no notice", async (context) => {
+  const page = await member(context, "Unharmed");
+  await say(page, "kept");
+  await (await cluster.backUpEmber())();
+  await cluster.owner("send", "Unharmed", "later");
+  await sees(page, ".text", "later");
+  assert.deepEqual(await page.locator(".text, #notice p").allTextContents(), ["kept", "later"]);
+});
+
 test("the page waits out a hold, and keeps a draft through it", async (context) => {
   const page = await member(context, "Held");
   const restore = await cluster.backUpEmber();

@@ -1,3 +1,4 @@
+import { recounted, UNBOUNDED, type Unsaved } from "./unsaved.js";
 import { hash } from "../rules/hashes.js";
 import { SecretKey } from "../rules/keys.js";
 import type { InviteLink } from "../rules/link.js";
@@ -67,15 +68,26 @@ export class Group extends OwnerCalls {
     const router = new GroupRouter(user, directory, (via, timeLeftMs) => requester.askTime(via, timeLeftMs));
     const requester: Requester = new Requester(user, directory, router);
     const cursors = new GroupCursors();
-    const write = () => {
+    const write = (unsaved: Unsaved) => {
       const items = requester.record.all();
       const rival = !directory.hasChangedBranch && this.rival;
+      // The heads of this branch are then not stored, so this process stays counted.
       const text = rival
-        ? writeSaved({ ...rival, record: requester.record.saved(), markers: this.markers })
-        : this.saveHandled();
+        ? writeSaved({
+            ...rival,
+            record: requester.record.saved(),
+            markers: this.markers,
+            unsaved: recounted(unsaved, null, this.chain?.current.loss ?? 0),
+          })
+        : this.saveHandled(unsaved);
       return { text, done: () => requester.record.noteStored(items) };
     };
-    const keeper = new Keeper({ merge: (stored) => this.merge(stored), write });
+    const merge = (stored: string) => {
+      const saved = readSaved(stored);
+      this.mergeSaved(saved);
+      return saved.unsaved;
+    };
+    const keeper = new Keeper({ merge, write });
     const acted = (stream?: Hash) => {
       for (const listener of this.onActed) listener(stream);
     };
@@ -156,7 +168,7 @@ export class Group extends OwnerCalls {
   }
 
   /** An event that the application may still be handling does not count as delivered in this. */
-  private saveHandled(): string {
+  private saveHandled(unsaved = UNBOUNDED): string {
     const { directory, reader, cursors } = this.parts;
     return writeSaved({
       group: this.id,
@@ -168,6 +180,7 @@ export class Group extends OwnerCalls {
       losses: this.parts.requester.losses.saved(),
       record: this.parts.requester.record.saved(),
       markers: this.markers,
+      unsaved,
     });
   }
 
@@ -177,7 +190,10 @@ export class Group extends OwnerCalls {
    * is left out.
    */
   merge(text: string): void {
-    const saved = readSaved(text);
+    this.mergeSaved(readSaved(text));
+  }
+
+  private mergeSaved(saved: Saved): void {
     if (saved.group !== this.id) throw new RangeError("that is another group's saved state");
     this.parts.requester.record.merge(saved.record);
     this.outbox.start();

@@ -1,6 +1,6 @@
 // What a client keeps so that it can follow a declared loss: how each stream is numbered, and the heads from before it.
 
-import { Numbering, positionIn } from "../rules/positions.js";
+import { Numbering, positionIn, type Range } from "../rules/positions.js";
 import type { Chain } from "../verify/chain.js";
 import { type Infer, list, pair, struct, u64 } from "../wire/bcs.js";
 import { Hash } from "../wire/state.js";
@@ -54,6 +54,13 @@ export class Losses {
     const survivors = this.aside.filter(([place, head]) => head.stream === stream && isIn(place, chain, next));
     if (survivors.length > 0) this.aside = this.aside.filter((it) => !survivors.includes(it));
     return { survivors: survivors.map(([, head]) => head), rewind: this.renumber(stream, next) };
+  }
+
+  /** Whether a head that was verified may lie in the hole. */
+  mayHold(stream: Hash, { start, end }: Range): boolean {
+    const isIn = ([{ position }, head]: readonly [Place, Held]) =>
+      head.stream === stream && start <= position && position < end;
+    return this.aside.length >= ASIDE_MAX || this.aside.some(isIn);
   }
 
   private renumber(stream: Hash, next: Numbering): bigint | null {

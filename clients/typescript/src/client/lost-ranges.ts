@@ -15,6 +15,8 @@ export class LostRanges {
   constructor(
     private readonly cursors: SessionCursors,
     private readonly group: GroupCursors,
+    /** Whether any process of the application may have been shown a commit there. */
+    private readonly mayHaveShown: (stream: Hash, hole: Range) => boolean,
   ) {
     const saved = cursors.saved();
     for (const [stream, { messages }] of [...saved.cursors, ...saved.left]) this.delivered.set(stream, messages);
@@ -56,7 +58,10 @@ export class LostRanges {
     const end = this.delivered.get(stream) ?? progress?.messages ?? 0n;
     const next = smaller(end, progress?.messages ?? end);
     this.delivered.set(stream, numbering.renumbered(next));
-    const lost = isFirst || next < end || !this.cursors.get(stream) ? numbering.lostSince(next, end) : [];
+    const holes = isFirst || next < end || !this.cursors.get(stream) ? numbering.lostSince(next, end) : [];
+    const lost = holes.filter(
+      (it) => next < end || it.start < end || trail?.hasMet(it) || this.mayHaveShown(stream, it),
+    );
     const beyond = trail && trail.loss !== loss ? trail.settleShown(loss, numbering) : [];
     const rise = trail?.fallTo(member.floor);
     if (rise) {

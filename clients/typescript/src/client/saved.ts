@@ -15,6 +15,7 @@ import { Held } from "./receipts.js";
 import { SavedRecord } from "./record/record.js";
 import { ReleasedLists, recordOf } from "./record/released.js";
 import { SavedTrail } from "./trail.js";
+import { UNBOUNDED, Unsaved } from "./unsaved.js";
 
 const VERSION = 6;
 const common = { group: Hash, chain: ChainPart, hints: list(Hint) };
@@ -35,6 +36,7 @@ const Version6 = struct({
   record: SavedRecord,
   markers: list(Marker),
   trails: list(pair(Hash, SavedTrail)),
+  unsaved: Unsaved,
 });
 /** Written by release 0.5.0. */
 const Version5 = struct({ ...numbered, lists: ReleasedLists, markers: list(Marker) });
@@ -67,7 +69,7 @@ export function readSaved(text: string): Saved {
     if (bytes[0] === VERSION) return decode(Version6, bytes.subarray(1));
     if (bytes[0] === 5) {
       const { lists, ...old } = decode(Version5, bytes.subarray(1));
-      return { ...old, record: recordOf(lists), trails: [] };
+      return { ...old, record: recordOf(lists), trails: [], unsaved: UNBOUNDED };
     }
     if (bytes[0] === 4) return fromVersion4(decode(Version4, bytes.subarray(1)));
     if (bytes[0] === 3) return withoutStatements(decode(Version3, bytes.subarray(1)));
@@ -101,6 +103,7 @@ function fromVersion4(old: Infer<typeof Version4>): Saved {
     record: { items: [], madeWay: 0n },
     markers: [],
     trails: [],
+    unsaved: UNBOUNDED,
   };
 }
 

@@ -3,7 +3,7 @@
 import type { Kind } from "../routing/step.js";
 import { shutOutBy } from "../rules/entry.js";
 import { LIMITS } from "../rules/limits.js";
-import { indexOf, positionIn } from "../rules/positions.js";
+import { indexOf, lossOf, positionIn } from "../rules/positions.js";
 import { isForwards, NO_END, newest, newestMessages, skips, windowRange } from "../rules/window.js";
 import type { Chain } from "../verify/chain.js";
 import { admitterOf, type Commit, headOfCommit, lastAfterCounted } from "../verify/slots.js";
@@ -60,7 +60,8 @@ export type Event =
   | { readonly kind: "StreamRemoved"; readonly stream: Hash }
   /**
    * The group has gone on from a copy, by a declared loss. Whatever this stream has delivered in `start..end`, if
-   * anything, is no longer part of it. `Group.lost()` lists the user's own.
+   * anything, is no longer part of it. `Group.lost()` lists the user's own. It is left out if the application cannot
+   * have been shown any, which across runs takes a `Store` to know.
    */
   | { readonly kind: "Lost"; readonly stream: Hash; readonly start: bigint; readonly end: bigint }
   /** The group has a new authority: `chain.current`. */
@@ -82,6 +83,8 @@ export interface View {
   readonly mode?: TailMode;
   /** Shows the last `screen` messages of each long gap before any is filled. It costs one request for each. */
   readonly newestFirst?: boolean;
+  /** Reads on while the group's `Store` fails. Only for an application that stores no commits: after a crash, it may miss a `Lost`. */
+  readonly outlastsStore?: boolean;
   /** Closes the session, also while it is being opened. */
   readonly signal?: AbortSignal;
 }
@@ -138,6 +141,7 @@ export class Follower {
   private readonly mode: TailMode;
   private readonly screen: Window;
   private readonly isNewestFirst: boolean;
+  private readonly outlastsStore: boolean;
   private readonly followed = new Map<Hash, StreamState>();
   private opened: Opened | null = null;
   /** The last snapshot's first screens of messages. */
@@ -146,6 +150,7 @@ export class Follower {
   private breaks: number | null = null;
   readonly lost: LostRanges;
   private announcedTenure: number | null = null;
+  private hasStoreFailed = false;
 
   constructor(
     private readonly parts: GroupParts,
@@ -155,7 +160,12 @@ export class Follower {
     if (reader.tailing) throw new Error("this group already has an open session");
     view.signal?.throwIfAborted();
     this.cursors = parts.cursors.openSession();
-    this.lost = new LostRanges(this.cursors, parts.cursors);
+    this.lost = new LostRanges(
+      this.cursors,
+      parts.cursors,
+      (stream, hole) => !parts.keeper.isBounded(lossOf(hole.start)) || parts.requester.losses.mayHold(stream, hole),
+    );
+    this.outlastsStore = view.outlastsStore ?? false;
     this.mode = view.mode ?? "Full";
     this.screen = (this.mode === "Full" ? newest : newestMessages)(view.screen ?? 50);
     this.isNewestFirst = (view.newestFirst ?? false) && this.mode !== "Heads";
@@ -196,6 +206,7 @@ export class Follower {
     });
     this.opened = opened;
     this.parts.reached();
+    this.parts.keeper.firstLoss ??= opened.value.chain.current.loss;
     this.announcedTenure ??= opened.value.chain.current.number;
     if (this.round.signal.aborted) opened.hangUp();
     this.screens.clear();
@@ -278,7 +289,8 @@ export class Follower {
     if (isFirst) this.announcedTenure = Math.min(this.announcedTenure ?? 0, chain.current.number);
     const hasLoss = breaks > 0 || chain.current.loss > 0 || this.lost.hasMetLoss;
     // A later copy may bring back what the application is about to drop. Only a state that has this loss would then deliver it again.
-    if (hasLoss && isFirst) await this.parts.keeper.persist();
+    // The stored heads also bound what the gaps will show.
+    await this.stored(this.parts.keeper.persist());
     [this.breaks, this.cursors.loss] = [breaks, chain.current.loss];
     for (const lost of hasLoss ? this.lost.settle(snapshot, chain, isFirst) : []) {
       untold.delete(lost.stream);
@@ -286,6 +298,13 @@ export class Follower {
     }
     if (hasLoss) this.cursors.confirmLosses();
     for (const stream of untold) yield { kind: "Lost", stream, start: 0n, end: 0n };
+  }
+
+  private async stored(update: Promise<void>): Promise<void> {
+    await update.catch((error: unknown) => {
+      this.hasStoreFailed = !this.outlastsStore;
+      if (this.hasStoreFailed) throw error;
+    });
   }
 
   private async *handOver(events: AsyncIterable<Pending>): AsyncGenerator<Event, void> {
@@ -312,7 +331,7 @@ export class Follower {
           opened.end();
         } catch (cause) {
           if (!this.round.signal.aborted) {
-            if (isFinal(cause)) throw cause;
+            if (isFinal(cause) || this.hasStoreFailed) throw cause;
             opened?.end(cause);
             yield { kind: "Reconnecting", cause };
             // The router paces tails that end, but gives up at once on one that every server lies to.
@@ -555,6 +574,7 @@ export class Follower {
       ];
       this.followed.set(stream, state);
       reader.hold({ ...state.head, tenure: statement.value.tenure, statement }, from, commits);
+      if (commits.length > 0) await this.stored(this.parts.keeper.noteReading(chain.current.loss));
       const removal = commits.find(({ entry }) => entry && shutOutBy(entry) === user.key.public);
       if (this.wouldSkip(stream, start)) return;
       if (removal) {

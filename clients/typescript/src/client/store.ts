@@ -1,5 +1,7 @@
 // Keeping a group's state in the application's storage.
 
+import { isBounded, recounted, UNBOUNDED, type Unsaved, withSnapshot } from "./unsaved.js";
+
 /** Where one group's state is kept between runs. `FileStore`, from "guildhall/node", is one. */
 export interface Store {
   read(): Promise<string | null>;
@@ -11,9 +13,9 @@ export interface Store {
 }
 
 interface State {
-  merge(stored: string): void;
+  merge(stored: string): Unsaved;
   /** `done` is called once `text` is in the store. */
-  write(): { text: string; done(): void };
+  write(unsaved: Unsaved): { text: string; done(): void };
 }
 
 export class Keeper {
@@ -23,18 +25,43 @@ export class Keeper {
   private last: Promise<unknown> = Promise.resolve();
   /** The update that has yet to begin, which all who ask meanwhile share. */
   private next: Promise<void> | null = null;
+  /** The loss number of the first snapshot of a session in this run. */
+  firstLoss: number | null = null;
+  /** As `written` has it. */
+  private unsaved = UNBOUNDED;
+  /** The loss number under which the store counts this process as reading on, and under which the next update is to. */
+  private counted: number | null = null;
+  private reading: number | null = null;
 
   constructor(private readonly state: State) {}
+
+  /** Has the store know that the application is shown more than is saved. That takes one update after each save. */
+  async noteReading(loss: number): Promise<void> {
+    if (!this.store || this.counted === loss) return;
+    this.reading = loss;
+    await this.persist();
+  }
+
+  /** Whether the heads that were merged at the last update bound what any process was shown from the number `loss` on. */
+  isBounded(loss: number): boolean {
+    return isBounded(withSnapshot(this.unsaved, this.firstLoss), loss);
+  }
 
   persist(): Promise<void> {
     this.next ??= this.last.then(async () => {
       this.next = null;
       let done = () => {};
+      // A failed update may have been kept. To stay counted is safe, and to be taken off twice is not.
+      const { counted, reading } = this;
+      [this.counted, this.reading] = [null, null];
       await this.store?.update((stored) => {
-        if (stored !== null && stored !== this.written) this.state.merge(stored);
-        ({ text: this.written, done } = this.state.write());
+        const found = stored === null ? UNBOUNDED : stored === this.written ? this.unsaved : this.state.merge(stored);
+        const unsaved = recounted(withSnapshot(found, this.firstLoss), counted, reading);
+        ({ text: this.written, done } = this.state.write(unsaved));
+        this.unsaved = unsaved;
         return this.written;
       });
+      this.counted = reading;
       done();
     });
     this.last = this.next.catch(() => {});

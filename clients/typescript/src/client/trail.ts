@@ -89,6 +89,10 @@ export class Trail implements SavedTrail {
     return lowest;
   }
 
+  hasMet({ start, end }: Range): boolean {
+    return this.dates.some(([position]) => start <= position && position < end);
+  }
+
   /**
    * Follows the losses up to `loss` in a stream that the user is in. Gives what was delivered before the stream's first
    * position or beyond its last loss number, where it has no hole to show.
@@ -97,7 +101,7 @@ export class Trail implements SavedTrail {
     const lost = [
       { start: 0n, end: numbering.position(0n) },
       { start: firstOf(loss + 1), end: firstOf(lossOf(this.dates.at(-1)?.[0] ?? 0n) + 1) },
-    ].filter(({ start, end }) => this.dates.some(([position]) => start <= position && position < end));
+    ].filter((part) => this.hasMet(part));
     this.dates = this.dates.filter(([position]) => numbering.has(position));
     [this.loss, this.edition] = [loss, this.edition + 1];
     return lost;

@@ -117,6 +117,7 @@ impl Group {
             record: writes.record.clone(),
             markers: markers.clone(),
             silences: sources.silences.clone(),
+            unsaved: Default::default(),
             rewinds: rewinds.clone(),
         }
     }

@@ -230,6 +230,10 @@ impl Delivery {
         matches!(self.events.front(), Some((Event::Lost { .. }, _)))
     }
 
+    pub fn are_commits_next(&self) -> bool {
+        matches!(self.events.front(), Some((Event::Commits { commits, .. } | Event::Newest { commits, .. }, _)) if !commits.is_empty())
+    }
+
     /// The next event, which the session's own cursors pass.
     pub fn take(&mut self) -> Option<Event> {
         let (mut event, movement) = self.events.pop_front()?;

@@ -20,6 +20,7 @@ impl Session {
         let is_current = !self.has_crossed_loss();
         let loss = chain.tenure(snapshot.statement().value.tenure).map_or(0, |it| it.loss);
         self.delivery.loss = loss;
+        self.group.reader().first_loss.get_or_insert(loss);
         let is_plain = ends.values().all(|end| index_of(*end) == *end)
             && self.delivery.trails.values().all(|it| it.loss == 0);
         if chain.current().loss > 0 || self.breaks > 0 || !is_plain {
@@ -35,6 +36,13 @@ impl Session {
                 let mut ranges = Vec::new();
                 if is_first || next < end || !self.cursors.contains_key(&stream) {
                     ranges = shown.numbering().lost_since(next, end);
+                    let trail = self.delivery.trails.get(&stream);
+                    ranges.retain(|it| {
+                        next < end
+                            || it.start < end
+                            || trail.is_some_and(|trail| trail.has_met(it))
+                            || self.group.may_have_shown(stream, it)
+                    });
                 }
                 if is_current {
                     // What is told of a cursor that was set back has no end.

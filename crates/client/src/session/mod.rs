@@ -159,6 +159,8 @@ impl Session {
             // has this loss would then deliver it again.
             if self.delivery.is_loss_next() {
                 self.group.persist_aside().await?;
+            } else if self.delivery.are_commits_next() {
+                self.group.note_reading(self.delivery.loss).await?;
             }
             if let Some(event) = self.delivery.take() {
                 return Ok(Some(event));
@@ -440,6 +442,10 @@ impl Session {
         let (group, pace) = (self.group.clone(), self.group.client().pace());
         let mut opener = Opener::resuming(&self.cursors, (self.delivery.mode, self.mode), pace);
         opener.routing = Routing::Reopen;
-        self.opening = Some(spawn(opener.run(group)));
+        self.opening = Some(spawn(async move {
+            let opened = opener.run(group.clone()).await?;
+            group.learn_shown().await;
+            Ok(opened)
+        }));
     }
 }

@@ -18,6 +18,7 @@ use super::cursor::Cursors;
 use super::heads::StoredHeads;
 use super::losses::{Aside, Losses};
 use super::trail::Trails;
+use super::unsaved::Unsaved;
 use crate::Silence;
 use crate::record::{Record, released};
 
@@ -37,6 +38,7 @@ const FIELDS: &[&str] = &[
     "record",
     "markers",
     "silences",
+    "unsaved",
 ];
 
 pub fn serialize<S: Serializer>(least_tenure: &u32, serializer: S) -> Result<S::Ok, S::Error> {
@@ -72,6 +74,8 @@ struct Stored {
     markers: Markers,
     #[serde(default)]
     silences: BTreeMap<PublicKey, Silence>,
+    #[serde(default)]
+    unsaved: Unsaved,
 }
 
 #[derive(Default, Deserialize)]
@@ -101,6 +105,7 @@ impl From<Stored> for GroupState {
             record: if is_released { released::record(&own, stored.outbox) } else { stored.record },
             markers,
             silences,
+            unsaved: stored.unsaved,
             rewinds: Vec::new(),
         }
     }
@@ -154,6 +159,7 @@ impl<'de> Visitor<'de> for Fields {
             record: next_if(&mut fields, has_record)?,
             markers: next_if(&mut fields, has_losses)?,
             silences: next_if(&mut fields, has_losses)?,
+            unsaved: next_if(&mut fields, has_record)?,
         })
     }
 }

@@ -9,6 +9,7 @@ pub mod receipts;
 pub mod store;
 pub mod time;
 pub mod trail;
+pub mod unsaved;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,6 +25,7 @@ use crate::state::cursor::Cursors;
 use crate::state::heads::{Heads, SignedHead, StoredHeads};
 use crate::state::losses::Losses;
 use crate::state::progress::{Cursor, Progress};
+use crate::state::unsaved::Unsaved;
 use crate::{Error, Silence};
 
 /// What to store of a group between runs: its chain, addresses, signed heads, read positions and outbox.
@@ -42,6 +44,7 @@ pub struct GroupState {
     pub(crate) record: Record,
     pub(crate) markers: Markers,
     pub(crate) silences: BTreeMap<PublicKey, Silence>,
+    pub(crate) unsaved: Unsaved,
     /// Those of the [`crate::Group`] that this came from, which a merge must not undo.
     #[serde(skip)]
     pub(crate) rewinds: Vec<(StreamId, u64)>,
@@ -62,6 +65,7 @@ impl GroupState {
             record: Record::default(),
             markers: Markers::default(),
             silences: BTreeMap::new(),
+            unsaved: Unsaved::default(),
             rewinds: Vec::new(),
         }
     }
@@ -74,7 +78,8 @@ impl GroupState {
 
     /// The same chain and addresses, for a reader that takes the history as it is now.
     pub fn without_heads(self) -> Self {
-        Self { heads: StoredHeads::default(), losses: Losses::default(), ..self }
+        let (heads, losses, unsaved) = Default::default();
+        Self { heads, losses, unsaved, ..self }
     }
 
     /// The same with the read positions that an application has stored apart, in place of its own:
@@ -133,8 +138,11 @@ impl GroupState {
             let has_changed = forks(base, &other) && !forks(base, self);
             if contest == Some(Contest::Wins) || has_changed && contest != Some(Contest::Loses) {
                 std::mem::swap(self, &mut other);
-                (self.record, self.markers) = (other.record, other.markers);
+                (self.record, self.markers, self.unsaved) =
+                    (other.record, other.markers, other.unsaved);
             }
+            // The heads of one branch are gone.
+            self.unsaved.recount(None, self.chain.as_ref().map(|it| it.current().loss));
             return;
         }
         let rank = |state: &Self| {

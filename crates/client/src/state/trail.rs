@@ -80,13 +80,16 @@ impl Trail {
         Some((former, Cursor { commits, messages }))
     }
 
+    pub fn has_met(&self, part: &Positions) -> bool {
+        self.dates.iter().any(|it| part.contains(&it.0))
+    }
+
     /// Follows the losses up to `loss` in a stream that the user is in. Gives what was delivered
     /// before the stream's first position or beyond its last loss number, where it has no hole to show.
     pub fn settle_shown(&mut self, loss: u32, numbering: &Numbering) -> Vec<Positions> {
-        let is_met = |part: &Positions| self.dates.iter().any(|it| part.contains(&it.0));
         let last = self.dates.last().map_or(0, |it| it.0);
         let lost = [0..numbering.position(0), first_of(loss + 1)..first_of(loss_of(last) + 1)];
-        let lost = lost.into_iter().filter(is_met).collect();
+        let lost = lost.into_iter().filter(|it| self.has_met(it)).collect();
         self.dates.retain(|it| numbering.has(it.0));
         (self.loss, self.edition) = (loss, self.edition + 1);
         lost

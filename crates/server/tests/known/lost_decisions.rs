@@ -4,15 +4,6 @@ use guildhall_protocol::Policy;
 
 use crate::harness::*;
 
-/// Has a loss take all that `meanwhile` does.
-pub async fn losing(scene: &Scene, meanwhile: impl Future<Output = ()>) {
-    scene.first.settle().await;
-    let backup = vec![scene.first.back_up().remove(2); 3];
-    meanwhile.await;
-    scene.first.restore(&backup).await;
-    scene.first.server(1).reopen(true).await.unwrap();
-}
-
 #[test]
 #[should_panic(expected = "K971: a repeated kick has undone a return")]
 fn a_repeated_kick_does_not_undo_a_return_that_its_author_never_saw() {
@@ -23,8 +14,23 @@ fn a_repeated_kick_does_not_undo_a_return_that_its_author_never_saw() {
             scene.owner.kick(scene.stream, member.id).await.unwrap();
             scene.join(&member).await;
         };
-        losing(&scene, returned).await;
+        scene.losing(returned).await;
         scene.say("after").await;
         assert!(member.group.snapshot().await.is_ok(), "K971: a repeated kick has undone a return");
+    });
+}
+
+#[test]
+#[should_panic(expected = "K772: a saved message is listed as lost")]
+fn a_loss_of_nothing_lists_nothing_in_a_circle_that_was_left_just_before_the_copy() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let member = scene.member().await;
+        let circle = scene.circle(&[&member]).await;
+        member.group.send_text(circle, "saved").await.unwrap();
+        scene.owner.kick(circle, member.id).await.unwrap();
+        scene.losing(async {}).await;
+        member.group.snapshot().await.unwrap();
+        assert!(member.group.lost().is_empty(), "K772: a saved message is listed as lost");
     });
 }

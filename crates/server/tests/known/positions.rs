@@ -9,7 +9,7 @@ use crate::harness::*;
 fn a_head_has_the_position_of_its_receipt_after_a_loss() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
-        super::lost_decisions::losing(&scene, async { _ = scene.say("lost").await }).await;
+        scene.losing(async { _ = scene.say("lost").await }).await;
         let position = scene.say("after").await;
         let head = scene.owner.snapshot().await.unwrap().streams()[0].head();
         assert!(head.position == position, "K650: a head holds an index");

@@ -4,6 +4,7 @@ mod fronts;
 mod hang;
 mod keeper;
 mod last_disk;
+mod losing;
 mod meter;
 mod peers;
 mod reading;

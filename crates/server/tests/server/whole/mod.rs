@@ -2,6 +2,7 @@
 
 pub mod disputes;
 mod doors;
+mod empty_losses;
 pub mod failed_checks;
 pub mod false_histories;
 pub mod false_purges;
