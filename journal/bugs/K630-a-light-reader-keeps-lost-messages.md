@@ -13,3 +13,26 @@ Found by the rule `appsEndWithTheHistory` in `checks/`, on real processes, in bo
 
 A full session then delivers the loss slot, on which the manual has the app drop all from `first_lost` on. A light one mostly skips that slot.
 So the app shows for good a message that is not in the history, and beside it the author's repeat.
+
+## A loss of nothing
+
+**Fixed** for an open session, and for any reader with a store. That price stopped being small once a power cut could lead to a declared loss: `tail` warned, and the page raised a notice.
+
+A hole is now told only if a verified head is lost, or nothing bounds what the application was shown.
+
+| Option | Outcome |
+|---|---|
+| Go by the cursor | It is this bug again. |
+| Have the server say that nothing was lost | After a power cut it cannot know. |
+| Store the heads before each event | Exact, but one sync for each frame, which a busy tail cannot keep up with. Not built. |
+| Mark the store while a session is open | Most programs end with theirs open, so the mark would nearly always stand. |
+| Count in the store the processes that have read on since they last saved | Chosen. Any save takes its own process off the count, since the saved heads then cover all that it has shown. |
+
+The page raises its notice on `Lost`, and otherwise only if the server has changed.
+
+**What stays.** `Lost` still comes for a loss of nothing to a reader who resumes with no store, or whose store has a process that read on and did not save, until that loss is past.
+Their saved state is the same as in step 2 above, where the event is needed. The loss slot is a commit, and is shown as one.
+
+**Costs,** not timed. Up to one more update of the store for each save, and in TypeScript one for each snapshot. A session whose store fails now fails too. The page keeps no commits, and reads on by the view's `outlastsStore`.
+
+**Tests.** `whole/empty_losses.rs` and `empty-losses.test.ts`, both seen to fail, and one in the page's `losses.test.ts`. TypeScript's test of a rescue expected the needless event, and now expects none.

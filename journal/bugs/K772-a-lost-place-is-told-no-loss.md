@@ -18,3 +18,15 @@ A user who is out of the group first gets one session with no streams. `tail --r
 What 0.5.0 delivered has no dates, and is told only if the user returns.
 
 **Tests.** `whole/lost_stays.rs`, `lost-stays.test.ts`, `cli/lost_places.rs`, the weak reopening in `saved/losses.rs`, and `vectors/trails.json`.
+
+## Open: survivors are named in a stream that the user is out of
+
+It takes a departure after the copy's `copied` time, even if nothing was lost. No option was built.
+
+| Option | Why not |
+|---|---|
+| The authority says whether it has a commit that a former member names by id | They could poll it, and learn when the circle is erased, which breaks *Private*. An erased circle would also read as lost. |
+| Send the own entry again, for its first receipt | It works for two minutes, and only for the user's own commits. |
+| A `copied` to the second | It would shrink the span, but the time of a copy's last commit may be a hidden circle's. |
+
+The expected failure is in `known/lost_decisions.rs`. An outbox [no longer calls such an item lost](K1257-an-outbox-calls-a-saved-message-lost.md).

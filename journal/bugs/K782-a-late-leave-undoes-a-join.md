@@ -9,4 +9,20 @@
 
 **Tests.** `record::a_leave_with_no_answer_…`. In TypeScript, `repeats.test.ts`.
 
-**Open across devices,** as an expected failure in `known/late_leaves.rs`. Every repeated join would have to commit, and in a circle no entry but a leave ends a turn. That was not built.
+## Across devices
+
+**Fixed** for a join by a link, in the group and in circles.
+
+| Option | Outcome |
+|---|---|
+| Each repeated join commits a `SetHome` | In a circle no entry but a leave ends a turn. |
+| The refusal ends the turn | The fold checks turns, so a replay of the stream would fail. |
+| A mark among the kept refusals | Chosen. Checkpoints and handoffs carry it already, and it counts against the member's own allowance. |
+
+The mark has the deadline that a leave signed at that moment would have, and refuses each leave with that deadline or an earlier one as `WrongTurn`. A call that is still running signs again, one second later if need be.
+
+**What stays.** A member's `Accept` leaves no mark, since it is refused while it only asks for its turn. A leave that some other client signs with a lifetime over 120 s can pass the mark. A join with no answer can still land after a refused leave.
+
+**Cost.** A repeated join keeps two refusals where it kept one.
+
+**Test.** `whole/late_leaves.rs`, seen to fail, with a circle and a handoff. The client's `a_join_that_finds_a_member_…` expected the late leave to land, and now expects its refusal.

@@ -29,3 +29,11 @@ A program whose texts may come back turns the option off. The simulation, the ch
 - A repeated kick undoes a lost return. Asking first would let every kicked member read on meanwhile.
 
 **Tests.** `an_outbox_lists_a_lost_message_…` and its twin in `repeats.test.ts`, both seen to fail. The kick is an expected failure in `crates/server/tests/known/lost_decisions.rs`.
+
+## Why both stay
+
+For the kick, take two stories: she is kicked and comes back unseen, or she is kicked and stays out. The loss takes all of either. The server and the moderator's state are then the same, and K760 demands the repeat in the second.
+Only her own client knows better. It now [offers her join again](K1250-repeats-give-access-back.md) once the kick is back, even if she had tried it before, so her `lost --repeat` ends where the lost history did.
+
+For the message, the stories are that it landed and was purged, or that it never arrived. Failing it for the user to decide was weighed. Every message that was on its way at a power cut would then wait for a choice, and one that has no place cannot be listed by `lost()`, so programs would drop it unsaid.
+It now has an expected failure beside the kick's.

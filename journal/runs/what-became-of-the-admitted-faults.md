@@ -24,7 +24,7 @@ A reading of 0.5.0's journal and manual, by a model, listed each fault that they
 | K776 | A repeat over two restores | Fixed |
 | K341 | Disks from before the first tick | Fixed |
 | K320 | A rollback with memory | Open, not tried. No test. |
-| K782 | Entries that land late | Fixed for a leave on one device. Open otherwise. |
+| K782 | Entries that land late | Fixed for a leave and a later join, on any device. Open for a late join. |
 | K756 | `key replace` that only caught up | Fixed |
 | K250, K524 | A dead copy is folded at each start | Fixed for steps between its runs. Open for a promised copy, an early checkpoint and logs of 0.4.0. |
 | K522 | Full groups and long messages at 512 MiB | Run: a peak of 309 MiB. Fixed under `ulimit -d`. |
@@ -50,7 +50,7 @@ A reading of 0.5.0's journal and manual, by a model, listed each fault that they
 | K148 | Tabs on rival branches | Fixed |
 | K151 | A name that a second group has taken | Open, not tried. No test. |
 | K291 | Printing and saving a cursor | Impossible |
-| K630, K512 | `Lost` after a loss of nothing | Open, not tried. No test. |
+| K630, K512 | `Lost` after a loss of nothing | Fixed, wherever a session or a store bounds what was shown. |
 | K88, K31 | A restored home, and new addresses | Fixed |
 | K223 | The manual on holds | Fixed |
 | K546 | Drafts in another tab | Gone, by reading |

@@ -94,7 +94,7 @@ impl Outbox {
             // A refused repeat may have come before what it answers was back.
             let is_said_again = match item.status {
                 Status::Refused(_) => true,
-                Status::Lost | Status::Sent { .. } => item.kind == Kind::Message,
+                Status::Lost | Status::Unknown | Status::Sent { .. } => item.kind == Kind::Message,
                 _ => false,
             };
             if is_said_again && item.meant().is_some() && sight.may_be_lost(&item) {

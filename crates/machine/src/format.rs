@@ -70,6 +70,8 @@ pub(crate) enum Rule {
     StrangersApart,
     /// Slow mode counts the name with which someone comes back.
     SlowReturns,
+    /// A join that finds its author a member outdates their earlier leaves.
+    JoinsOutdateLeaves,
     /// No purge is counted without its slot, or takes the name that a group was founded with.
     PurgesAreChecked,
     /// A reopening takes any released copy, and passes over an unfinished one, which it erases. It
@@ -102,7 +104,7 @@ impl Rule {
             CopiesHaveNoRepeats | Proposers | WarrantedHeirs => 5,
             OwnersPhrase | StandingDeclines => 5,
             CopiesHaveNoRates | PurgesAreChecked | StandbysOwePurges => 5,
-            TiedInvites | StrangersApart | SlowReturns => 5,
+            TiedInvites | StrangersApart | SlowReturns | JoinsOutdateLeaves => 5,
             SealsSignedAhead => 5,
             AnyWholeCopy => 5,
             LostVaults | OnlyHoldsSettleTicks | RollbacksMarkVaults => 5,

@@ -4,6 +4,7 @@
 mod certificates;
 mod drafts;
 mod homes;
+mod late_leaves;
 
 use std::hint::black_box;
 use std::sync::Arc;
@@ -159,10 +160,15 @@ impl Sequencer<'_> {
         let sender = Sender::of(self.group.id().group, &write.addressed);
         let charge = crate::charge(self.group.id().group, signed);
         let is_retraction = matches!(signed.content, Content::Retract { .. });
+        let entered =
+            signed.admits().filter(|it| *it == signed.author).map(|_| write.addressed.stream);
         let written = match form.and_then(|()| self.write_new(write)) {
             Ok(header) => Written::New(header),
             Err(refusal) => Written::Refused(self.settle(sender, (deadline, entry), refusal)),
         };
+        if let (Written::Refused(Refusal::AlreadyMember), Some(stream)) = (&written, entered) {
+            self.note_staying(sender, stream);
+        }
         // A refused entry has taken room in the log too. But if it is of a kind whose refusal is
         // never kept, whoever has seen it could have it counted again and again.
         let counts = match written {
@@ -209,6 +215,7 @@ impl Sequencer<'_> {
         if self.rules.has(Rule::Limits) && !self.group.has_room_for_row(*stream, entry, self.time) {
             return Err(Refusal::TooLarge);
         }
+        self.check_leave(&write.addressed)?;
         if *stream != self.group.id().group.stream() {
             self.check_circle_entry(*stream, entry)?;
             self.upgrade(*stream, entry)?;

@@ -1,4 +1,3 @@
-import { recounted, UNBOUNDED, type Unsaved } from "./unsaved.js";
 import { hash } from "../rules/hashes.js";
 import { SecretKey } from "../rules/keys.js";
 import type { InviteLink } from "../rules/link.js";
@@ -35,6 +34,7 @@ import { readSaved, type Saved, writeSaved } from "./saved.js";
 import { Follower, type GroupParts, type Session, type View } from "./session.js";
 import { Keeper, type Store } from "./store.js";
 import { never } from "./timing.js";
+import { recounted, UNBOUNDED, type Unsaved } from "./unsaved.js";
 import { CORRECTIONS_MAX, Writer } from "./writer.js";
 
 /** One user's way into one group. The group-wide stream's id is `id`. */
@@ -403,7 +403,13 @@ export class Group extends OwnerCalls {
     const follower = new Follower(this.parts, view);
     const open = async (sent: readonly Addressed[]) => {
       const opened = await follower.open(sent);
-      noteJoins(this.parts.requester.record, opened.value.chain, sent, opened.value.answer);
+      noteJoins(
+        this.parts.requester.record,
+        opened.value.chain,
+        sent,
+        opened.value.answer,
+        this.parts.requester.fates.isKept,
+      );
       return opened;
     };
     try {

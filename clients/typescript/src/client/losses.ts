@@ -4,6 +4,7 @@ import { Numbering, positionIn, type Range } from "../rules/positions.js";
 import type { Chain } from "../verify/chain.js";
 import { type Infer, list, pair, struct, u64 } from "../wire/bcs.js";
 import { Hash } from "../wire/state.js";
+import { smaller } from "./progress.js";
 import { Held } from "./receipts.js";
 
 /** The most heads that are kept aside. The oldest make way. */
@@ -56,10 +57,9 @@ export class Losses {
     return { survivors: survivors.map(([, head]) => head), rewind: this.renumber(stream, next) };
   }
 
-  /** Whether a head that was verified may lie in the hole. */
-  mayHold(stream: Hash, { start, end }: Range): boolean {
-    const isIn = ([{ position }, head]: readonly [Place, Held]) =>
-      head.stream === stream && start <= position && position < end;
+  /** Whether a head that was verified may descend from a commit in the hole. */
+  mayHold(stream: Hash, { start }: Range): boolean {
+    const isIn = ([{ position }, head]: readonly [Place, Held]) => head.stream === stream && start <= position;
     return this.aside.length >= ASIDE_MAX || this.aside.some(isIn);
   }
 
@@ -93,11 +93,13 @@ export class Losses {
 
 /**
  * The first commit that a cursor under `old` may have passed over. A new loss lies beyond every cursor, but a later copy,
- * or a branch that wins, can bring commits back.
+ * or a branch that wins, can bring commits back. It is the lower of that index's two positions, so that the cursor lies
+ * before a hole there, which is still to be told.
  */
 function broughtBack(old: Numbering, next: Numbering): bigint | null {
   const index = old.parting(next);
-  return index !== null && next.position(index) - index <= old.base ? next.position(index) : null;
+  if (index === null || next.position(index) - index > old.base) return null;
+  return smaller(old.position(index), next.position(index));
 }
 
 function isIn({ record, position }: Place, chain: Chain, numbering: Numbering): boolean {

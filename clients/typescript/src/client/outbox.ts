@@ -69,7 +69,8 @@ function shown(item: Item): Outgoing[] {
 /** A refused repeat may have come before what it answers was back. */
 function mayBeSaidAgain({ status, kind, addressed }: Item): boolean {
   return (
-    addressed !== null && (status.kind === "Refused" || (kind === "Message" && ["Lost", "Sent"].includes(status.kind)))
+    addressed !== null &&
+    (status.kind === "Refused" || (kind === "Message" && ["Lost", "Unknown", "Sent"].includes(status.kind)))
   );
 }
 

@@ -24,6 +24,7 @@ import type { Terms, Won } from "./exchange.js";
 import { type Overlap, pagesOf } from "./pages.js";
 import { smaller } from "./progress.js";
 import { type Held, LEFT, RECEIPTS_MAX } from "./receipts.js";
+import { recallReturns } from "./record/notes.js";
 import type { Reply, Requester } from "./requester.js";
 import { heldIn, type SavedHeads } from "./saved.js";
 import { failedAs, type History, isAboutHeads, isBreak, sealWithout, Unsealed } from "./seals.js";
@@ -172,6 +173,7 @@ export class GroupReader {
     refused: readonly Hash[] = [],
   ): Promise<Won<Reply<Snapshot>>> {
     const won = await this.snapshotOf(opening, terms);
+    recallReturns(this.requester.record, won.value.chain.group, won.value.answer);
     const { answer, breaks } = won.value;
     for (const view of answer.streams) {
       const { stream } = view.state.head;

@@ -112,7 +112,8 @@ export class Repeats {
       const other = it.stream === stream ? meant(it) : null;
       if (own.kind === "Kick") return other?.kind === "Unban" && other.user === own.user && number < it.number;
       if (own.kind === "Unban") return other?.kind === "Kick" && other.user === own.user && it.number < number;
-      return own.kind === "Revoke" && other?.kind === "Invite" && other.key === own.key;
+      const made = other?.kind === "Offer" ? other.user : other?.kind === "Invite" && other.key;
+      return own.kind === "Revoke" && made === own.key;
     });
   }
 

@@ -23,6 +23,7 @@ import { unlessProblem } from "./link.js";
 import { Losses } from "./losses.js";
 import { LIFETIME_S, stamped } from "./record/decisions.js";
 import { Fates } from "./record/fates.js";
+import type { Item } from "./record/item.js";
 import { noteReceipt, noteRefusal } from "./record/notes.js";
 import { WriteRecord } from "./record/record.js";
 import type { GroupRouter } from "./router.js";
@@ -147,7 +148,11 @@ export class Requester {
 
   /** The user's entry, with a deadline from now. */
   signEntry(stream: Hash, content: Content, turn: number | null, salt?: string): Addressed {
-    const [{ key }, { group }, deadline] = [this.user, this.directory, this.deadline()];
+    const [{ key }, { group }, usual] = [this.user, this.directory, this.deadline()];
+    // A leave must be later than a join that has outdated one, even within its second.
+    const isOutdated = ({ status, ...it }: Item) =>
+      it.stream === stream && it.lastDeadline === usual && status.kind === "Refused" && status.refusal === "WrongTurn";
+    const deadline = usual + Number(content.kind === "Leave" && this.record.all().some(isOutdated));
     const annex = { ...NO_ANNEX, turn, signer: key.signerOf(content, stream === group) };
     return signEntry(key, group, stream, content, deadline, annex, salt ?? stamped(randomHex(16), content, deadline));
   }
@@ -196,7 +201,7 @@ export class Requester {
       };
       // A later tenure that answers a retry has the commit too.
       for (const { record } of new Set([tenure, chain.tenures[answer.statement.value.tenure] ?? tenure]))
-        noteReceipt(this.record, own, { ...place, record });
+        noteReceipt(this.record, own, { ...place, record }, this.fates.isKept);
       this.receipted(own.stream);
     }
     this.record.trim();

@@ -493,8 +493,8 @@ export class Follower {
     const after = cursorAfter(before, mode, start, position + 1n, commits);
     this.cursors.move(stream, after);
     this.lost.delivered.set(stream, after.messages);
-    const { record, chain, breaks } = this.parts.requester;
-    noteCommits(record, user, this.breaks === breaks ? chain : null, commits);
+    const { record, chain, breaks, fates } = this.parts.requester;
+    noteCommits(record, user, this.breaks === breaks ? chain : null, commits, fates.isKept);
     const isCounted = ({ header }: Commit) => header.class === "Message" || header.class === "Purge";
     const due = new Set(commits.filter((commit) => isDue(before, after, commit.position, isCounted(commit))));
     const isTold = ({ isSkippable, entry }: Commit) => !isSkippable || (entry && shutOutBy(entry));

@@ -231,8 +231,12 @@ export class Writer {
     const news = own.filter((it) => noteLeaving(requester.record, it, headPosition(this.parts, it.stream)));
     requester.record.trim();
     // Nothing sends it again until it is stored, so a store that fails need not stop it.
-    if (news.length > 0 && keeper.store) await keeper.persist().catch(() => {});
-    return requester.submit(entries, { signal, limitMs }, true);
+    const isStored = news.length > 0 && keeper.store !== null;
+    if (isStored) await keeper.persist().catch(() => {});
+    const results = await requester.submit(entries, { signal, limitMs }, true);
+    // Only a write whose receipt is stored can be missed after a loss.
+    if (isStored) await keeper.persist().catch(() => {});
+    return results;
   }
 
   /** A join that finds the user a member ends no turn, so a leave that had no answer could still land after it. */

@@ -84,7 +84,11 @@ impl Courier<'_> {
             _ => snapshot.stream(item.stream).is_some_and(|it| !shows(it, item.since)),
         };
         let judged = self.group.chain().map(|it| it.current().record);
-        let status = if is_in_doubt { Status::Lost } else { Status::Waiting };
+        let status = match self.group.with_record(|_, sight| sight.fate(item)) {
+            _ if !is_in_doubt => Status::Waiting,
+            Some((Fate::Doubtful, _)) if item.meant().is_some() => Status::Unknown,
+            _ => Status::Lost,
+        };
         self.change(item, |it| {
             (it.status, it.judged, it.is_told) = (status, judged, it.is_told && it.is_plain)
         });

@@ -18,6 +18,14 @@ impl Courier<'_> {
     ) -> Result<(), Error> {
         let (Some(old), Some(content)) = (&item.addressed, item.meant()) else { return Ok(()) };
         let (group, mut stream) = (self.group, item.stream);
+        // It ended with the key that made it.
+        if matches!(content, Content::Invite { .. } | Content::Offer { .. })
+            && !item.landings.is_empty()
+            && old.entry.keys().number < group.client().keyring().keys().number
+        {
+            self.change(item, |it| (it.status, it.is_moot) = (Status::Lost, true));
+            return Ok(());
+        }
         let draft = Entry { deadline, content: content.clone(), ..old.entry.clone() };
         let (fitted, head) = (self.fit(stream, draft).await?, group.head_position(stream));
         // A loss has just set the heads aside. With none, no search could show that it has not landed.
@@ -119,7 +127,7 @@ impl Courier<'_> {
             (Refusal::WrongKey(_), _) if !item.landings.is_empty() => {
                 group.client().keyring().sign_entry(entry.clone(), group.id(), *stream) != *entry
             }
-            (Refusal::StaleChain | Refusal::DeadlineTooFar, _) => {
+            (Refusal::StaleChain, _) => {
                 item.epoch().zip(group.chain()).is_some_and(|(own, it)| own != it.epoch())
             }
             _ => false,

@@ -149,7 +149,11 @@ impl Group {
     pub(crate) fn note_commits(&self, breaks: u64, commits: &[Commit]) {
         let Knowledge { finder, reader, writes } = &mut *self.knowledge();
         let chain = finder.directory.chain.as_deref().filter(|_| reader.breaks == breaks);
-        writes.record.note_commits(self.client().user(), chain, commits);
+        writes.record.note_commits(
+            self.client().user(),
+            commits,
+            Sight { chain, numberings: &reader.losses.numberings },
+        );
     }
 
     pub(crate) fn repeats(&self) -> &Arc<Turns> {

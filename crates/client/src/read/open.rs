@@ -308,7 +308,8 @@ impl Question for Opener {
             return Err(setback);
         };
         let snapshot = anchors.check(group, verifier, &ask, statement.into(), &streams)?;
-        group.writes().record.note_joins(verifier.chain, sent, &snapshot);
+        group
+            .with_record(|record, sight| record.note_joins(verifier.chain, sent, &snapshot, sight));
         let verdicts = sent.iter().zip(snapshot.refusals());
         let mended = verdicts.filter_map(|(join, refusal)| self.note_verdict(group, join, refusal));
         match (Vec::from_iter(mended).first(), self.refusal(&snapshot)) {

@@ -73,6 +73,12 @@ pub(crate) fn overrules(
 ) -> bool {
     use Content::*;
     match (earlier, later) {
+        // These end with their maker's right.
+        (Invite { .. } | Offer { .. }, Leave) if by == author => true,
+        (
+            Invite { .. } | Offer { .. },
+            Kick { user } | Ban { user } | SetRole { user, role: Role::Member },
+        ) if *user == author => true,
         (Ban { user }, Unban { user: other })
         | (Unban { user }, Ban { user: other } | Unban { user: other })
         | (Kick { user }, Offer { user: other } | PassOwnership { user: other, .. })
@@ -83,6 +89,7 @@ pub(crate) fn overrules(
             Kick { user: other } | Ban { user: other },
         ) => user == other,
         (Kick { user }, Join { .. } | Accept) | (Offer { user }, Decline | Leave) => *user == by,
+        (Offer { user }, Revoke { key }) | (Revoke { key }, Offer { user }) => user == key,
         (Invite { key, .. } | Revoke { key }, Invite { key: other, .. })
         | (PauseInvite { key, .. }, PauseInvite { key: other, .. })
         | (RateInvite { key, .. }, RateInvite { key: other, .. })
@@ -99,6 +106,15 @@ pub(crate) fn overrules(
         (Decline, Offer { user }) => *user == author,
         _ => false,
     }
+}
+
+/// Whether `earlier` has ended something that `later`, which overrules it, does not give back: a
+/// member's role, circles and floor, a moderator's links, or the past for newcomers. So if a loss
+/// takes both, both are repeated in their order, and such a kick no longer goes first or unasked.
+pub(crate) fn outlasts(earlier: &Content, later: &Content) -> bool {
+    let ends =
+        matches!(earlier, Content::Kick { .. } | Content::SetRole { role: Role::Member, .. });
+    (ends || earlier.tightens_history()) && !matches!(later, Content::PassOwnership { .. })
 }
 
 fn is_same_setting(one: &Setting, other: &Setting) -> bool {

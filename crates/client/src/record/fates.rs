@@ -32,6 +32,10 @@ impl Sight<'_> {
         item.landings.iter().map(|it| (self.fate_of(*it), *it)).max()
     }
 
+    pub fn is_kept(self, item: &Outgoing) -> bool {
+        self.fate(item).is_some_and(|it| it.0 == Fate::Kept)
+    }
+
     pub fn may_be_lost(self, item: &Outgoing) -> bool {
         item.status != Status::Discarded && self.fate(item).is_some_and(|it| it.0.may_be_lost())
     }
@@ -92,6 +96,12 @@ impl Record {
             }
         }
         all
+    }
+
+    pub fn had_wrong_turn(&self, stream: StreamId, deadline: Time) -> bool {
+        let mut same =
+            self.all().iter().filter(|it| (it.stream, it.last_deadline) == (stream, deadline));
+        same.any(|it| matches!(it.status, Status::Refused(Refusal::WrongTurn(_))))
     }
 
     pub fn has_removals(&self) -> bool {

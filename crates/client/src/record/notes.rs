@@ -7,7 +7,8 @@ use guildhall_protocol::{
     Addressed, Chain, Class, Content, Entry, Member, PublicKey, Refusal, StreamId, index_of,
 };
 
-use super::decisions::{Kind, author_hash, is_later, overrules};
+use super::decisions::{Kind, author_hash, is_later, outlasts, overrules};
+use super::fates::Sight;
 use super::item::{Landing, Outgoing, Status};
 use super::list::Record;
 
@@ -54,13 +55,12 @@ impl Record {
         }
     }
 
-    pub fn note_receipt(&mut self, own: &Addressed, landing: Landing) {
+    pub fn note_receipt(&mut self, own: &Addressed, landing: Landing, sight: Sight<'_>) {
         let item = self.find_or_push(own);
         self.note_landing(&item, landing);
-        // A repeat overrules only what it did the first time.
-        if item.landings.is_empty() {
-            self.note_decision(own.stream, &own.entry, |first| first.position < landing.position);
-        }
+        // A repeat overrules only what came before its first time.
+        let first = item.landings.first().unwrap_or(&landing).position;
+        self.note_decision(own.stream, &own.entry, sight, |it| it.position < first);
         self.note_purge(own.stream, &own.entry.content);
     }
 
@@ -78,15 +78,24 @@ impl Record {
     }
 
     /// Takes the verdicts of `snapshot` on `joins`.
-    pub fn note_joins(&mut self, chain: &Chain, joins: &[Addressed], snapshot: &VerifiedSnapshot) {
+    pub fn note_joins(
+        &mut self,
+        chain: &Chain,
+        joins: &[Addressed],
+        snapshot: &VerifiedSnapshot,
+        sight: Sight<'_>,
+    ) {
+        self.recall_returns(chain.group().stream(), snapshot);
         for (join, refusal) in joins.iter().zip(snapshot.refusals()) {
             let Some(shown) = snapshot.stream(join.stream) else { continue };
             let Member { joined, joined_at: time, .. } = *shown.stored_member();
             let (record, position) = (chain.current().record, shown.numbering().position(joined));
             match refusal {
-                None => {
-                    self.note_receipt(join, Landing { position, time, stream: join.stream, record })
-                }
+                None => self.note_receipt(
+                    join,
+                    Landing { position, time, stream: join.stream, record },
+                    sight,
+                ),
                 // A member's join commits nothing, but is their latest word.
                 Some(_) => self.change_all(
                     |it| it.stream == join.stream && it.meant() == Some(&Content::Leave),
@@ -97,15 +106,35 @@ impl Record {
         }
     }
 
-    /// Takes verified commits. There is no `chain` if a loss has come since they were read.
-    pub fn note_commits(&mut self, user: PublicKey, chain: Option<&Chain>, commits: &[Commit]) {
+    /// A lost return needed no repeat while the removal before it was lost too. It does once that is back.
+    fn recall_returns(&mut self, wide: StreamId, snapshot: &VerifiedSnapshot) {
+        let is_undone = |it: &&Arc<Outgoing>| {
+            it.is_told
+                && it.status == Status::Refused(Refusal::AlreadyMember)
+                && snapshot.stream(it.stream).is_none()
+                && matches!(it.meant(), Some(Content::Join { .. } | Content::Accept))
+        };
+        for item in Vec::from_iter(self.all().iter().filter(is_undone).cloned()) {
+            let is_leave = |it: &Arc<Outgoing>| {
+                [wide, item.stream].contains(&it.stream) && it.meant() == Some(&Content::Leave)
+            };
+            if !self.all().iter().any(is_leave) {
+                self.change(&item, |it| it.is_told = false);
+            }
+        }
+    }
+
+    /// Takes verified commits. `sight` has no chain if a loss has come since they were read.
+    pub fn note_commits(&mut self, user: PublicKey, commits: &[Commit], sight: Sight<'_>) {
         for commit in commits {
             let (header, position) = (commit.header(), commit.position());
             let (stream, time) = (header.stream, header.time);
             let may_be_own = commit.entry().is_none_or(|it| it.author == user);
             let own = may_be_own.then(|| self.find(header.author).cloned()).flatten();
             if let Some(item) = &own {
-                if let Some(record) = chain.and_then(|it| Some(it.tenure(header.tenure)?.record)) {
+                if let Some(record) =
+                    sight.chain.and_then(|it| Some(it.tenure(header.tenure)?.record))
+                {
                     self.note_landing(item, Landing { position, time, stream, record });
                 }
                 if commit.entry().is_none_or(Entry::is_stripped) {
@@ -114,10 +143,12 @@ impl Record {
             }
             let Some(entry) = commit.entry() else { continue };
             self.note_purge(stream, &entry.content);
-            if own.is_none_or(|it| it.landings.is_empty()) {
+            if let Some(first) = own.as_ref().and_then(|it| it.landings.first()) {
+                self.note_decision(stream, entry, sight, |it| it.position < first.position);
+            } else {
                 let is_earlier =
                     |it: &Landing| is_later(position, &entry.salt, (it.position, it.time));
-                self.note_decision(stream, entry, is_earlier);
+                self.note_decision(stream, entry, sight, is_earlier);
                 if entry.author == user {
                     self.note_retraction(entry);
                     self.follow_retracted(stream, entry, position);
@@ -130,6 +161,7 @@ impl Record {
         &mut self,
         stream: StreamId,
         later: &Entry,
+        sight: Sight<'_>,
         is_earlier: impl Fn(&Landing) -> bool,
     ) {
         if later.content.class() == Class::State {
@@ -138,7 +170,14 @@ impl Record {
                     && it.landings.first().is_some_and(&is_earlier)
                     && undoes(it, later)
             };
-            self.change_all(is_overruled, Outgoing::overrule);
+            let lasts = |it: &Outgoing| {
+                it.meant().is_some_and(|own| outlasts(own, &later.content)) && sight.is_kept(it)
+            };
+            self.change_all(
+                |it| it.kind == Kind::Removal && is_overruled(it) && lasts(it),
+                |it| it.kind = Kind::Other,
+            );
+            self.change_all(|it| is_overruled(it) && !lasts(it), Outgoing::overrule);
         }
     }
 

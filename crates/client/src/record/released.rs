@@ -86,6 +86,7 @@ pub(crate) fn record(own: &[Own], outbox: Vec<Item>) -> Record {
         let at = hashes.iter().position(|it| *it == item.author_hash);
         record.push(item.with(at.map(|at| &own[at])));
     }
-    own.iter().for_each(|it| record.note_receipt(&it.addressed, it.landing()));
+    let sight = super::Sight { chain: None, numberings: &Default::default() };
+    own.iter().for_each(|it| record.note_receipt(&it.addressed, it.landing(), sight));
     record
 }

@@ -24,12 +24,10 @@ impl Step {
     pub fn after_refusal(refusal: Refusal, is_stale: bool) -> Self {
         match refusal {
             Refusal::StaleChain if is_stale => Self::Renew,
-            Refusal::NoSuchTarget | Refusal::WrongKey(_) | Refusal::DeadlineTooFar if is_stale => {
-                Self::Sign
-            }
-            // A deadline that is too far off comes near in time, and a relay can then land the bytes.
-            Refusal::DeadlinePassed | Refusal::DeadlineTooFar | Refusal::Unsettled => Self::Keep,
-            Refusal::WrongTurn(_) => Self::Sign,
+            Refusal::NoSuchTarget | Refusal::WrongKey(_) if is_stale => Self::Sign,
+            Refusal::DeadlinePassed | Refusal::Unsettled => Self::Keep,
+            // The authority keeps the refusal until the deadline, however far off.
+            Refusal::WrongTurn(_) | Refusal::DeadlineTooFar => Self::Sign,
             _ => Self::Fail,
         }
     }

@@ -36,9 +36,11 @@ impl Place {
 pub(crate) type Aside = (Place, Head, Arc<Signed<Statement>>);
 
 /// The first commit that a cursor under `old` may have passed over. A new loss lies beyond every
-/// cursor, but a later copy, or a branch that wins, can bring commits back.
+/// cursor, but a later copy, or a branch that wins, can bring commits back. It is the lower of that index's
+/// two positions, so that the cursor lies before a hole there, which is still to be told.
 pub(crate) fn brought_back(old: &Numbering, new: &Numbering) -> Option<u64> {
-    Some(new.position(old.parting(new)?)).filter(|it| *it <= old.position(index_of(u64::MAX)))
+    let [was, is] = old.parting(new).map(|index| [old, new].map(|it| it.position(index)))?;
+    (is <= old.position(index_of(u64::MAX))).then_some(was.min(is))
 }
 
 /// See the module.
@@ -74,10 +76,10 @@ impl Losses {
         true
     }
 
-    /// Whether a head that was verified may lie in `hole`.
+    /// Whether a head that was verified may descend from a commit in `hole`.
     pub fn may_hold(&self, stream: StreamId, hole: &Positions) -> bool {
         self.aside.len() >= ASIDE_MAX
-            || self.aside.iter().any(|it| it.1.stream == stream && hole.contains(&it.0.position))
+            || self.aside.iter().any(|it| it.1.stream == stream && hole.start <= it.0.position)
     }
 
     /// Where cursors that were kept beside these numberings must go back to, beside those of `later`.

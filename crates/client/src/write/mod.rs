@@ -58,6 +58,9 @@ impl Group {
             let epoch = names_epoch.then(|| self.chain()).flatten().map(|it| it.epoch());
             return Ok(self.sign_until(stream, content, deadline, epoch));
         }
+        // A leave must be later than a join that has outdated one, even within its second.
+        let deadline =
+            deadline.saturating_add(self.writes().record.had_wrong_turn(stream, deadline).into());
         // One that is refused at any turn is signed for none.
         let turn = self.ask_turn(stream, content.clone(), deadline).await?.unwrap_or(NO_TURN);
         Ok(self.sign_until(stream, content, deadline, Some(turn)))

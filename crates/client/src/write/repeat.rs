@@ -123,7 +123,10 @@ impl Group {
             (Some(Content::Unban { user }), Some(Content::Kick { user: same })) => {
                 user == same && other.number < item.number
             }
-            (Some(Content::Revoke { key }), Some(Content::Invite { key: same, .. })) => key == same,
+            (
+                Some(Content::Revoke { key }),
+                Some(Content::Invite { key: same, .. } | Content::Offer { user: same }),
+            ) => key == same,
             _ => false,
         })
     }

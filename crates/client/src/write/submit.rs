@@ -13,6 +13,7 @@ use crate::ask::unexpected;
 use crate::exchange::Exchange;
 use crate::group::queue::Order;
 use crate::question::{Question, Routing, Setback};
+use crate::record::Sight;
 use crate::record::decisions::follows_removals;
 use crate::record::item::Landing;
 use crate::{Error, Group};
@@ -80,7 +81,15 @@ impl Question for Submission {
                     // A later tenure that answers a retry has the commit too.
                     for tenure in [header.tenure, statement.value.tenure] {
                         let began = chain.tenure(tenure).ok_or(Lie::Receipt)?.record;
-                        record.note_receipt(own, Landing { position, time, stream, record: began });
+                        let sight = Sight {
+                            chain: Some(chain),
+                            numberings: &knowledge.reader.losses.numberings,
+                        };
+                        record.note_receipt(
+                            own,
+                            Landing { position, time, stream, record: began },
+                            sight,
+                        );
                     }
                     knowledge.reader.tell_inboxes();
                 }
@@ -141,11 +150,15 @@ impl Group {
             is_news |= self.writes().record.note_leaving(entry, head);
         }
         self.writes().record.trim();
-        if is_news && self.is_stored() {
-            // Nothing sends it again until it is stored, so a store that fails need not stop it.
-            let _ = self.persist_record().await;
+        if !(is_news && self.is_stored()) {
+            return self.send_entries(entries, order).await;
         }
-        self.send_entries(entries, order).await
+        // Nothing sends it again until it is stored, so a store that fails need not stop it.
+        let _ = self.persist_record().await;
+        let sent = self.send_entries(entries, order).await?;
+        // Only a write whose receipt is stored can be missed after a loss.
+        let _ = self.persist_record().await;
+        Ok(sent)
     }
 
     /// A position that `stream` has reached.

@@ -138,10 +138,12 @@ fn a_late_entry_about_the_users_own_place_never_undoes_a_later_one() {
     });
 }
 
-/// `docs/protocol.md` says so, and what calls such an entry off.
+/// Either calls off an earlier leave.
 #[test]
 fn a_join_that_finds_a_member_ends_no_turn_but_a_change_of_name_does() {
-    for (renames, expected) in [(false, None), (true, Some(Refusal::WrongTurn(2)))] {
+    for (renames, expected) in
+        [(false, Some(Refusal::WrongTurn(1))), (true, Some(Refusal::WrongTurn(2)))]
+    {
         run(async move {
             let world = Federation::new(Policy::Full).await;
             let (_user, session) = world.member(true).await;

@@ -13,7 +13,6 @@ mod greedy_users;
 mod healed_splits;
 mod lagging_standbys;
 mod last_disks;
-mod late_leaves;
 mod leaving;
 mod lost_decisions;
 mod positions;

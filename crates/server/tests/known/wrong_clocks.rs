@@ -52,23 +52,3 @@ fn a_rescue_at_a_standby_that_is_ahead_ends_no_invite() {
         joined.unwrap();
     });
 }
-
-#[test]
-#[should_panic(expected = "K1075: the moderator cannot write")]
-fn a_lost_ban_is_repeated_at_a_server_that_still_goes_by_its_backups_time() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        let (pest, keeper) =
-            (scene.member().await, Keeper::new(&scene.world, "keeper", &scene.first));
-        keeper.back_up().await.unwrap();
-        sleep(HOUR).await;
-        let ban = guildhall_protocol::Content::Ban { user: pest.id };
-        scene.owner.write(scene.stream, ban).await.unwrap();
-        keeper.restore(&scene.first, &[0]).await;
-        scene.first.server(0).reopen(true).await.unwrap();
-        assert!(scene.owner.snapshot().await.unwrap().time() + 3000 < scene.wire(None).now());
-        let sent = scene.owner.send_text(scene.stream, "this follows the ban").await;
-        assert!(sent.is_ok(), "K1075: the moderator cannot write");
-        assert!(pest.group.send_text(scene.stream, "banned").await.is_err());
-    });
-}

@@ -64,8 +64,9 @@ export class Reviewer {
 
   /** Has a lost write wait again, unless only the user can say whether it should. */
   private takeUp(item: Item, snapshot: Snapshot): void {
-    const { record, chain } = this.parts.requester;
-    const kind = this.isInDoubt(item, viewOf(snapshot, item.stream)) ? "Lost" : "Waiting";
+    const { record, chain, fates } = this.parts.requester;
+    const failure = fates.of(item) === "Doubtful" && meant(item) ? "Unknown" : "Lost";
+    const kind = this.isInDoubt(item, viewOf(snapshot, item.stream)) ? failure : "Waiting";
     record.change(item, {
       status: { kind },
       judged: chain?.current.record ?? null,
@@ -137,7 +138,7 @@ export class Reviewer {
     const latest = repeats.length > 0 ? Infinity : Math.max(...sought.map(deadlineOf));
     const ofMessages = sought.every(({ kind }) => kind === "Message");
     for await (const page of reader.pages(stream, next, 2n ** 64n - 1n, never(), { ofMessages })) {
-      noteCommits(record, requester.userKey, breaks === requester.breaks ? requester.chain : null, page);
+      noteCommits(record, requester.userKey, breaks === requester.breaks ? requester.chain : null, page, fates.isKept);
       next = (page.at(-1)?.position ?? next - 1n) + 1n;
       if (page.some(({ header }) => header.time > latest)) break;
     }

@@ -24,6 +24,11 @@ export function headPosition({ reader, requester }: GroupParts, stream: Hash): b
 export async function sign(parts: GroupParts, item: Item, deadline: number, breaks: number): Promise<void> {
   const [{ record }, content] = [parts.requester, meant(item)];
   if (!item.addressed || !content) return;
+  // It ended with the key that made it.
+  const { signer } = item.addressed.entry.annex;
+  const isReplaced = (signer.kind === "Certified" ? signer.value.number : 0) < parts.user.key.keys.number;
+  if (isReplaced && item.landings.length > 0 && (content.kind === "Invite" || content.kind === "Offer"))
+    return record.change(item, { status: { kind: "Lost" }, isMoot: true });
   const fitted =
     overtaking(parts, item) ?? (await fit(parts, item.stream, { ...item.addressed.entry, deadline, content }));
   // A loss has just set the heads aside. With none, no search could show that it has not landed.
@@ -90,8 +95,7 @@ async function fit(parts: GroupParts, stream: Hash, entry: Entry): Promise<Entry
 export function isStale(parts: GroupParts, { addressed, landings }: Item, refusal: Refusal): boolean {
   if (!addressed) return false;
   const [{ stream, entry }, { chain, losses }] = [addressed, parts.requester];
-  if (refusal === "StaleChain" || refusal === "DeadlineTooFar")
-    return epochOf(entry) !== null && epochOf(entry) !== chain?.epoch;
+  if (refusal === "StaleChain") return epochOf(entry) !== null && epochOf(entry) !== chain?.epoch;
   if (refusal === "WrongKey")
     return landings.length > 0 && signed(parts, stream, entry).entry.signature !== entry.signature;
   const [{ content }, numbering] = [entry, losses.numbering(stream)];

@@ -49,6 +49,8 @@ type Decision = Pick<Entry, "author" | "content">;
 export function overrules({ author: by, content: later }: Decision, { author, content: earlier }: Decision): boolean {
   const is = (...kinds: Content["kind"][]) => kinds.includes(later.kind);
   const [user, key] = ["user" in later && later.user, "key" in later && later.key];
+  const endsRight = is("Leave") ? by === author : (is("Kick", "Ban") || isDemotion(later)) && user === author;
+  if (endsRight && (earlier.kind === "Invite" || earlier.kind === "Offer")) return true;
   switch (earlier.kind) {
     case "Ban":
       return is("Unban") && user === earlier.user;
@@ -61,13 +63,14 @@ export function overrules({ author: by, content: later }: Decision, { author, co
         user === earlier.user
       );
     case "Offer":
+      if (is("Revoke")) return key === earlier.user;
       return is("Decline", "Leave") ? by === earlier.user : is("Kick", "Ban") && user === earlier.user;
     case "SetRole":
       return (
         (is("SetRole", "PassOwnership") || (earlier.role === "Moderator" && is("Kick", "Ban"))) && user === earlier.user
       );
     case "Revoke":
-      return is("Invite") && key === earlier.key;
+      return (is("Invite") && key === earlier.key) || (is("Offer") && user === earlier.key);
     case "Invite":
     case "PauseInvite":
     case "RateInvite":
@@ -88,6 +91,19 @@ export function overrules({ author: by, content: later }: Decision, { author, co
     default:
       return false;
   }
+}
+
+/**
+ * Whether `earlier` has ended something that `later`, which overrules it, does not give back: a member's role, circles and
+ * floor, a moderator's links, or the past for newcomers. So if a loss takes both, both are repeated in their order,
+ * and such a kick no longer goes first or unasked.
+ */
+export function outlasts(earlier: Content, later: Content): boolean {
+  return (earlier.kind === "Kick" || isDemotion(earlier) || tightensHistory(earlier)) && later.kind !== "PassOwnership";
+}
+
+function isDemotion(content: Content): boolean {
+  return content.kind === "SetRole" && content.role === "Member";
 }
 
 function subjectOf(setting: Setting): string {

@@ -55,6 +55,8 @@ export class Fates {
     return FATES.findLast((fate) => fates.includes(fate));
   }
 
+  readonly isKept = (item: Item): boolean => this.of(item) === "Kept";
+
   mayBeLost(item: Item): boolean {
     const fate = this.of(item);
     return item.status.kind !== "Discarded" && (fate === "Lost" || fate === "Doubtful");

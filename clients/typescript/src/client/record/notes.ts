@@ -12,7 +12,7 @@ import type { Addressed, Content, Entry } from "../../wire/entries.js";
 import type { Refusal } from "../../wire/frames.js";
 import type { Hash, Key } from "../../wire/state.js";
 import { smaller } from "../progress.js";
-import { isLater, overrules } from "./decisions.js";
+import { isLater, outlasts, overrules } from "./decisions.js";
 import {
   FORGOTTEN,
   type Item,
@@ -26,6 +26,9 @@ import {
 } from "./item.js";
 import type { WriteRecord } from "./record.js";
 import { isFinal, isSameContent } from "./rules.js";
+
+/** Whether a write's commit is known to have survived the losses so far. */
+type IsKept = (item: Item) => boolean;
 
 function findOrPush(record: WriteRecord, own: Addressed): Item {
   return record.find(authorHash(own.entry)) ?? record.push(newItem(null, own));
@@ -57,11 +60,11 @@ export function noteRefusal(record: WriteRecord, own: Addressed, refusal: Refusa
     record.change(item, { ...FORGOTTEN, status: { kind: "Refused", refusal }, unanswered: null });
 }
 
-export function noteReceipt(record: WriteRecord, own: Addressed, landing: Landing): void {
+export function noteReceipt(record: WriteRecord, own: Addressed, landing: Landing, isKept: IsKept): void {
   const item = findOrPush(record, own);
   noteLanding(record, item, landing);
-  // A repeat overrules only what it did the first time.
-  if (item.landings.length === 0) noteDecision(record, own, (first) => first.position < landing.position);
+  // A repeat overrules only what came before its first time.
+  noteDecision(record, own, isKept, (it) => it.position < (item.landings[0] ?? landing).position);
   notePurge(record, own.stream, own.entry.content);
 }
 
@@ -77,21 +80,44 @@ export function noteJoins(
   chain: Chain,
   joins: readonly Addressed[],
   { streams, refusals }: Snapshot,
+  isKept: IsKept,
 ): void {
   for (const [at, join] of joins.entries()) {
     const { stream } = join;
     const view = streams.find(({ state }) => state.head.stream === stream);
     if (!view) continue;
     const [position, time] = [view.member.joined, view.member.joined_at];
-    if (refusals[at] === null) noteReceipt(record, join, { position, time, stream, record: chain.current.record });
+    if (refusals[at] === null)
+      noteReceipt(record, join, { position, time, stream, record: chain.current.record }, isKept);
     // A member's join commits nothing, but is their latest word.
     else record.changeAll((it) => it.stream === stream && meant(it)?.kind === "Leave" && { isMoot: true });
     record.trim();
   }
 }
 
+/** A lost return needed no repeat while the removal before it was lost too. It does once that is back. */
+export function recallReturns(record: WriteRecord, wide: Hash, { streams }: Snapshot): void {
+  record.changeAll((item) => {
+    const { isTold, status, stream } = item;
+    return (
+      isTold &&
+      status.kind === "Refused" &&
+      status.refusal === "AlreadyMember" &&
+      ["Join", "Accept"].includes(meant(item)?.kind ?? "") &&
+      !streams.some(({ state }) => state.head.stream === stream) &&
+      !record.all().some((it) => [wide, stream].includes(it.stream) && meant(it)?.kind === "Leave") && { isTold: false }
+    );
+  });
+}
+
 /** Takes verified commits. There is no `chain` if a loss has come since they were read. */
-export function noteCommits(record: WriteRecord, user: Key, chain: Chain | null, commits: readonly Commit[]): void {
+export function noteCommits(
+  record: WriteRecord,
+  user: Key,
+  chain: Chain | null,
+  commits: readonly Commit[],
+  isKept: IsKept,
+): void {
   for (const { stream, position, header, entry } of commits) {
     const own = !entry || entry.author === user ? record.find(header.author) : undefined;
     const tenure = chain?.tenures[header.tenure];
@@ -99,9 +125,10 @@ export function noteCommits(record: WriteRecord, user: Key, chain: Chain | null,
     if (own && (!entry || isStripped(entry))) record.change(record.latest(own) ?? own, withdrawn(own));
     if (!entry) continue;
     notePurge(record, stream, entry.content);
-    if (own?.landings.length) continue;
-    noteDecision(record, { stream, entry }, (first) => isLater(position, entry.salt, first));
-    if (entry.author !== user) continue;
+    const first = own?.landings[0];
+    const isEarlier = (it: Landing) => (first ? it.position < first.position : isLater(position, entry.salt, it));
+    noteDecision(record, { stream, entry }, (it) => !chain || isKept(it), isEarlier);
+    if (first || entry.author !== user) continue;
     noteRetraction(record, entry);
     followRetracted(record, { stream, entry }, position);
   }
@@ -109,11 +136,18 @@ export function noteCommits(record: WriteRecord, user: Key, chain: Chain | null,
 
 const undoes = ({ addressed }: Item, later: Entry) => addressed !== null && overrules(later, addressed.entry);
 
-function noteDecision(record: WriteRecord, { stream, entry }: Addressed, isEarlier: (first: Landing) => boolean): void {
+function noteDecision(
+  record: WriteRecord,
+  { stream, entry }: Addressed,
+  isKept: IsKept,
+  isEarlier: (first: Landing) => boolean,
+): void {
   if (classOf(entry.content) !== "State") return;
-  record.changeAll(
-    (it) => it.stream === stream && undoes(it, entry) && it.landings.slice(0, 1).some(isEarlier) && overruled(it),
-  );
+  record.changeAll((it) => {
+    if (it.stream !== stream || !undoes(it, entry) || !it.landings.slice(0, 1).some(isEarlier)) return false;
+    const lasts = it.addressed !== null && outlasts(it.addressed.entry.content, entry.content) && isKept(it);
+    return lasts ? it.kind === "Removal" && { kind: "Other" } : overruled(it);
+  });
 }
 
 /** Whether the user has decided otherwise since, by a write whose outcome is not known. */

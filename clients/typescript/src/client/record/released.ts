@@ -34,6 +34,6 @@ export function recordOf({ own, outbox }: Infer<typeof ReleasedLists>): SavedRec
     const kind = addressed ? kindOf(addressed.entry.content) : "Message";
     record.push({ ...item, ...UNLANDED, isPlain: false, kind, addressed, landings, unanswered });
   }
-  for (const commit of own) noteReceipt(record, commit.addressed, landingOf(commit));
+  for (const commit of own) noteReceipt(record, commit.addressed, landingOf(commit), () => true);
   return record.saved();
 }

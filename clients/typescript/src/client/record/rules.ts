@@ -17,9 +17,10 @@ export type Step = "Keep" | "Sign" | "Renew" | "Split" | "Fail";
 /** The entry `isStale` if what the refusal is about has changed since its signing: the epoch, the positions that survive, or for a repeat the user's key. */
 export function afterRefusal(refusal: Refusal, isStale: boolean): Step {
   if (refusal === "StaleChain" && isStale) return "Renew";
-  if (["NoSuchTarget", "WrongKey", "DeadlineTooFar"].includes(refusal) && isStale) return "Sign";
-  // A deadline that is too far off comes near in time, and a relay can then land the bytes.
-  if (["DeadlinePassed", "DeadlineTooFar", "Unsettled"].includes(refusal)) return "Keep";
+  if (["NoSuchTarget", "WrongKey"].includes(refusal) && isStale) return "Sign";
+  if (["DeadlinePassed", "Unsettled"].includes(refusal)) return "Keep";
+  // The authority keeps the refusal until the deadline, however far off.
+  if (refusal === "DeadlineTooFar") return "Sign";
   return refusal === "WrongTurn" ? "Sign" : "Fail";
 }
 

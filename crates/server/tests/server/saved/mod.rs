@@ -18,6 +18,7 @@ pub mod last_copies;
 pub mod last_disks;
 pub mod losses;
 mod losses_in_calls;
+mod lost_endings;
 pub mod lost_foundings;
 pub mod lost_sources;
 mod orders;

@@ -254,3 +254,22 @@ fn a_roster_that_a_loss_interrupts_is_read_again() {
         assert_eq!(roster.await.unwrap().members.len(), 2);
     });
 }
+
+#[test]
+fn a_cursor_that_went_back_outside_a_session_is_told_what_its_line_of_restores_had() {
+    for_each_reader(Policy::Full, async |story, mut app| {
+        let witness = story.scene.home("home").await;
+        story.scene.join(&story.scene.resident(&witness).await).await;
+        let older = story.back_up().await;
+        story.scene.say("only in the newer").await;
+        let newer = story.back_up().await;
+        story.restore(&older).await;
+        story.scene.say("after the older").await;
+        let new = story.back_up().await;
+        story.restore(&newer).await;
+        assert_eq!(app.read().await, ["only in the newer"]);
+        story.restore(&new).await;
+        app.group.snapshot().await.unwrap();
+        assert_eq!(app.read().await, ["after the older"]);
+    });
+}

@@ -9,6 +9,7 @@ pub mod false_purges;
 pub mod false_removals;
 pub mod guards;
 pub mod held_heads;
+mod late_leaves;
 pub mod late_tails;
 pub mod leaps;
 pub mod light_tails;
