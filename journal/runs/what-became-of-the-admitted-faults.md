@@ -26,7 +26,7 @@ A reading of 0.5.0's journal and manual, by a model, listed each fault that they
 | K320 | A rollback with memory | Open, not tried. No test. |
 | K782 | Entries that land late | Fixed for a leave and a later join, on any device. Open for a late join. |
 | K756 | `key replace` that only caught up | Fixed |
-| K250, K524 | A dead copy is folded at each start | Fixed for steps between its runs. Open for a promised copy, an early checkpoint and logs of 0.4.0. |
+| K250, K524 | A dead copy is folded at each start | Fixed, but for logs of 0.4.0. A promised copy must stay. |
 | K522 | Full groups and long messages at 512 MiB | Run: a peak of 309 MiB. Fixed under `ulimit -d`. |
 | K794 | A stopped command holds the lock | Fixed |
 | K442 | A stolen moderator's key | Open, with designs on paper |

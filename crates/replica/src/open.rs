@@ -15,7 +15,7 @@ use guildhall_tail::Fanout;
 
 use crate::Config;
 use crate::disk::{Calls, Contents, Pair, Stamp, Volumes};
-use crate::driver::Machine;
+use crate::driver::{FoldMark, Machine};
 use crate::peer::{PeerFrame, ReplicaRequest, ask_replica};
 use crate::shard::Shard;
 use crate::shard_state::ShardState;
@@ -279,7 +279,10 @@ pub async fn open_shard(
     report: &impl Fn(String),
 ) -> Result<Shard, OpenError> {
     let settings = &survey.settings;
-    let state = ShardState::new(host.clone(), config.clone(), fanout.clone(), archive, view);
+    let mut state = ShardState::new(host.clone(), config.clone(), fanout.clone(), archive, view);
+    let (disk, path) =
+        (host.disk.clone(), config.directory.join(format!("folding-{}", settings.number)));
+    state.fold_mark = host.threads.blocking(move || FoldMark::open(disk, path)).await;
     let state = Arc::new(state.watching(calls));
     let open_log = async |set_aside| {
         if set_aside {

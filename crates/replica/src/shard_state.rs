@@ -18,6 +18,7 @@ use crate::Config;
 use crate::checkpoints::Checkpoints;
 use crate::cuts::Cuts;
 use crate::disk::{Calls, Chores, Usage};
+use crate::driver::FoldMark;
 use crate::peer::Digests;
 
 /// The blocks of copies that wait for a checkpoint may take this part of the memory, in all logs.
@@ -59,6 +60,7 @@ pub struct ShardState {
     /// The machine has caught up with its log since the start, and has not fallen behind again.
     pub keeps_up: AtomicBool,
     pub checkpoints: Checkpoints,
+    pub(crate) fold_mark: FoldMark,
     pub comparison: Comparison,
     pub(crate) cuts: Cuts,
     pub usage: Usage,
@@ -103,6 +105,7 @@ impl ShardState {
             hubs: Hubs::default(),
             fanout,
             keeps_up: AtomicBool::new(false),
+            fold_mark: FoldMark::default(),
             comparison: Comparison::default(),
             cuts: Cuts::default(),
             process: OnceLock::new(),

@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod deferred;
+mod fold_mark;
 #[cfg(test)]
 mod tests;
 
@@ -20,6 +21,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use self::deferred::Deferred;
+pub(crate) use self::fold_mark::{FoldMark, give_up_fatal_copies};
 use crate::shard_state::ShardState;
 
 /// A checkpoint is due after about this much log, or four times the last one's states, if more.
@@ -193,6 +195,11 @@ impl guildhall_log::Machine for Machine {
     }
 
     fn wants_checkpoint(&self) -> bool {
+        // The copies are about to go, unless a quorum waits for a refill, which waits for this.
+        if self.state.fold_mark.was_left() {
+            return self.state.checkpoints.is_asked_for.load(Ordering::Relaxed)
+                || self.awaits_checkpoint();
+        }
         let state_bytes = self.state.checkpoints.state_bytes.load(Ordering::Relaxed);
         let erasing = self.awaits_erasure() || self.state.checkpoints.has_strays();
         let rewriting = self.state.checkpoints.rewrite.load(Ordering::Relaxed);
@@ -220,6 +227,7 @@ impl guildhall_log::Machine for Machine {
 
     fn checkpoint(&mut self, mark: Vec<u8>) -> BoxFuture<'static, io::Result<()>> {
         self.undo.reset();
+        self.state.fold_mark.set(!self.deferred.is_empty());
         self.deferred.apply(None, &mut self.view, &mut self.changes);
         self.forget_retries();
         self.state.checkpoints.is_asked_for.store(false, Ordering::Relaxed);
@@ -233,6 +241,7 @@ impl guildhall_log::Machine for Machine {
         let applied_bytes = state.usage.applied_bytes();
         let save = move || {
             let saved = state.checkpoints.save(&state.archive, &view, &last, mark);
+            state.fold_mark.set(false);
             state.usage.note_checkpoint(applied_bytes, saved.is_ok());
             state.duties.note("save a checkpoint, which erasure waits for", saved.as_ref().err());
             let saved = saved.map_err(io::Error::other)?;

@@ -32,13 +32,15 @@ fn target(world: &World) -> (Machine, TenureId) {
     let view = view_of(Group::new(TenureState::new(id, 1, chain, key(TENURE), phase)));
     let (host, directory) = (world.node("target:0").start(None), Path::new("/data"));
     let store = PackStore::open(host.disk.clone(), directory, directory).unwrap();
-    let state = ShardState::new(
+    let fold_mark = FoldMark::open(host.disk.clone(), "/data/folding".into());
+    let mut state = ShardState::new(
         host,
         Arc::new(config),
         Arc::new(guildhall_tail::Fanout::new(1)),
         Archive::new(Arc::new(store)),
         view,
     );
+    state.fold_mark = fold_mark;
     (Machine::new(Arc::new(state), None), id)
 }
 
@@ -66,7 +68,11 @@ fn import(tenure: TenureId, start: u64, count: u64) -> Bytes {
 
 /// A target that has found two runs of a copy in its log.
 fn restarted_target() -> (Machine, TenureId) {
-    let (mut machine, id) = target(&World::new(1));
+    restarted_in(&World::new(1))
+}
+
+fn restarted_in(world: &World) -> (Machine, TenureId) {
+    let (mut machine, id) = target(world);
     [0, BLOCK_SLOTS].into_iter().for_each(|start| machine.replay(NOW, import(id, start, 1)));
     machine.apply(NOW + 1, Command::Tick.encode());
     assert_eq!(copied_slots(&machine, id), 0);
@@ -144,16 +150,21 @@ fn a_mandate_as_it_was_once_logged_leaves_a_copy_unfolded() {
 }
 
 #[test]
-#[should_panic(expected = "K250: a checkpoint has folded a copy that may be dead")]
-fn a_checkpoint_folds_no_copy_whose_source_is_silent_since_the_start() {
-    run(async {
-        let (mut machine, tenure) = restarted_target();
-        machine.checkpoint(Vec::new()).await.unwrap();
-        assert!(
-            !machine.view.groups.contains_key(&tenure) || copied_slots(&machine, tenure) == 0,
-            "K250: a checkpoint has folded a copy that may be dead"
-        );
-    });
+fn a_copy_is_not_folded_again_after_a_process_that_ended_while_saving_it() {
+    for is_saved in [true, false] {
+        run(async move {
+            let world = World::new(1);
+            let (mut machine, _) = restarted_in(&world);
+            let saving = machine.checkpoint(Vec::new());
+            if is_saved {
+                saving.await.unwrap();
+            }
+            let (mut machine, tenure) = restarted_in(&world);
+            machine.replay(NOW + 1, step(tenure, TargetStep::Foretold(Vec::new())));
+            tokio::time::sleep(SWEEP_PERIOD).await;
+            assert_eq!(machine.wants_checkpoint(), is_saved);
+        });
+    }
 }
 
 #[test]

@@ -4,6 +4,7 @@ pub mod backlogs;
 pub mod bad_input;
 pub mod caused_commits;
 pub mod disk_shares;
+pub mod fatal_copies;
 pub mod floods;
 pub mod greed;
 pub mod growth;
