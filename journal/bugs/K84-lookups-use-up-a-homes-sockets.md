@@ -28,13 +28,17 @@ Those that the home's other processes pass on have a third more, and could still
 
 **Test**, which failed before: `crates/net/tests/many_addresses.rs`.
 
-## Open: trunks to mocks
+## Trunks to mocks
 
-Nothing but the 1,024 requests that a user may have waiting bounds the trunks that they have their home open. `one_users_trunks_leave_their_home_a_socket_for_a_healthy_authority`, an expected failure in `sockets.rs`, shows it on loopback:
-with 64 sockets, one user's made-up groups make the home answer another's lookup of a healthy group with `UnknownGroup`.
+Nothing but the 1,024 requests that a user may have waiting bounded the trunks that they had their home open. `one_users_trunks_leave_their_home_a_socket_for_a_healthy_authority`, in `sockets.rs`, failed on loopback:
+with 64 sockets, one user's made-up groups made the home answer another's lookup of a healthy group with `UnknownGroup`.
 
 | Option, judged by reading | Verdict |
 |---|---|
 | A request holds a place until its trunk is open, as an inquiry does | A trunk outlives its request, and a mock that answers keeps it for good |
 | Charge each trunk to the user who opened it | Trunks are shared, so the first user of a popular authority would pay for all |
 | When sockets run short, close the trunks that serve fewest accounts | It seems right. A trunk does not yet know its accounts, and there was no time. |
+| **Charge a trunk to its opener until another user's request crosses it** | Built, in `home/src/sole_trunks.rs`. One user's may call a quarter of the replica's addresses. |
+
+**Fixed for one user's requests.** Past that they get `NotAllowed` and go direct, which on a home with few open files can be an honest user of many servers that nobody else there uses.
+Four accounts together can still take the sockets, as can a mock that hands each open tail's group on to another. Neither has a test.

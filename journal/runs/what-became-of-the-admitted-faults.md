@@ -35,7 +35,7 @@ A reading of 0.5.0's journal and manual, by a model, listed each fault that they
 | K63 | A reader who skips misses a demotion | Open, with a design on paper |
 | K52, K14 | Memory that others can take | Fixed for a target's answers. The rest is open, with no test. |
 | K57 | Allowances on a full disk | Open, not tried |
-| K84, K53 | Trunks, and turns at the disk | Narrowed. Open. |
+| K84, K53 | Trunks, and turns at the disk | Fixed for one user's requests. The rest is open. |
 | K341 | Old machines hold their successor | Open, not reached |
 | K55 | Joins during a raid | Open. It is speed. |
 | K523 | A processor quota | Open, not run. No test. |

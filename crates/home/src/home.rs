@@ -13,6 +13,7 @@ use guildhall_tail::NextHub;
 use parking_lot::Mutex;
 
 use crate::base::Base;
+use crate::sole_trunks::SoleTrunks;
 use crate::upstreams::Upstreams;
 use crate::{Directory, Place};
 
@@ -45,6 +46,7 @@ pub struct Home {
     pub(crate) sibling_dials: Quotas<PublicKey>,
     /// How many groups each user has been the first to look up here, since the start.
     pub(crate) introduced: Mutex<BTreeMap<PublicKey, u32>>,
+    pub(crate) sole_trunks: SoleTrunks,
     pub(crate) upstreams: Arc<Upstreams>,
 }
 
@@ -66,9 +68,18 @@ impl Home {
     ) -> Arc<Self> {
         let base = Arc::new(Base { serving, place, directory: Box::new(directory) });
         let upstreams = Upstreams::start(base.clone());
-        let (asking, introduced) = Default::default();
+        let (asking, introduced, sole_trunks) = Default::default();
         let (dials, sibling_dials) = dials(&base);
-        Arc::new(Self { dials, sibling_dials, base, local, asking, introduced, upstreams })
+        Arc::new(Self {
+            dials,
+            sibling_dials,
+            base,
+            local,
+            asking,
+            introduced,
+            sole_trunks,
+            upstreams,
+        })
     }
 
     /// Sends every reader, and the replicas that share a trunk, to another replica.

@@ -27,6 +27,7 @@ mod outage;
 mod proxy;
 mod scout;
 mod siblings;
+mod sole_trunks;
 #[cfg(test)]
 mod tests;
 mod upstream;

@@ -136,9 +136,11 @@ impl Home {
                 let _held = self.hold_write(&lookup, &request).await?;
                 let upstream = match is_own {
                     true => self.upstreams.for_group(group, &self.base.directory.card()),
-                    false => self
-                        .upstreams
-                        .for_group(group, known.card.as_ref().ok_or(Problem::UnknownGroup)?),
+                    false => self.trunk_for(
+                        user,
+                        group,
+                        known.card.as_ref().ok_or(Problem::UnknownGroup)?,
+                    )?,
                 };
                 let (tenure, passed) =
                     ((id, known.chain.current().record), request.passed(&wanted));

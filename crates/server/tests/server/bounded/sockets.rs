@@ -132,7 +132,6 @@ fn request_to_mock(host: &Host, home: &Hint, name: &str, address: &str) -> Reque
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "K84: one user's trunks have taken the sockets")]
 async fn one_users_trunks_leave_their_home_a_socket_for_a_healthy_authority() {
     let (host, directory) = (host(NetOptions::user()), tempfile::tempdir().unwrap());
     let (authority, _first) = start(directory.path(), "first", 3).await;
@@ -157,6 +156,6 @@ async fn one_users_trunks_leave_their_home_a_socket_for_a_healthy_authority() {
         sleep(seconds(1)).await;
         let answer = look_up(&host, ("ada", &home), group.id(), vec![authority.clone()]).await;
         let is_found = matches!(answer, Frame::Chain(_));
-        assert!(is_found, "K84: one user's trunks have taken the sockets: {answer:?}");
+        assert!(is_found, "one user's trunks have taken the sockets: {answer:?}");
     }
 }
