@@ -6,8 +6,12 @@
 //! back only while no process of theirs lives. So whatever follows a rollback is in a run of its own,
 //! and two copies that are in the same run differ only in how far it got.
 
+use std::sync::Arc;
+
 use guildhall_protocol::{Hint, PublicKey, Salt, Signature};
 use serde::{Deserialize, Serialize};
+
+use crate::Roll;
 
 /// Runs that are kept. A copy from before them is kept until its operator drops it.
 const RUNS_MAX: usize = 64;
@@ -59,26 +63,45 @@ pub struct Ancestry {
     pub formers: Vec<Hint>,
     /// What the source has [entrusted](guildhall_protocol::Chain::entrust) this copy with. Unverified.
     pub entrustment: Option<Signature>,
+    /// The standby's word for the last erasure of circles. Verified.
+    pub roll: Option<Arc<Roll>>,
 }
 
 /// An [`Ancestry`] in the bytes of format 4, with each former server as a keeper of [`NO_TENURE`].
-type Stored = (Vec<Span>, u64, Vec<Keeper>, Option<Signature>);
+type Stored = (Vec<Span>, u64, Vec<Keeper>, Words);
+
+/// The entrustment and the roll. Format 4 stored an `Option` of the first.
+#[derive(Serialize, Deserialize)]
+enum Words {
+    Neither,
+    Entrustment(Signature),
+    Roll(Option<Signature>, Arc<Roll>),
+}
 
 const NO_TENURE: u32 = u32::MAX;
 const EVERY_TENURE: u32 = NO_TENURE - 1;
 
 impl From<Ancestry> for Stored {
-    fn from(Ancestry { runs, erased, mut keepers, formers, entrustment }: Ancestry) -> Self {
+    fn from(Ancestry { runs, erased, mut keepers, formers, entrustment, roll }: Ancestry) -> Self {
         keepers.extend(formers.into_iter().map(|hint| Keeper { tenure: NO_TENURE, hint }));
-        (runs, erased, keepers, entrustment)
+        let words = match roll {
+            Some(roll) => Words::Roll(entrustment, roll),
+            None => entrustment.map_or(Words::Neither, Words::Entrustment),
+        };
+        (runs, erased, keepers, words)
     }
 }
 
 impl From<Stored> for Ancestry {
-    fn from((runs, erased, mut keepers, entrustment): Stored) -> Self {
+    fn from((runs, erased, mut keepers, words): Stored) -> Self {
         let formers =
             keepers.extract_if(.., |it| it.tenure == NO_TENURE).map(|it| it.hint).collect();
-        Self { runs, erased, keepers, formers, entrustment }
+        let (entrustment, roll) = match words {
+            Words::Neither => (None, None),
+            Words::Entrustment(entrustment) => (Some(entrustment), None),
+            Words::Roll(entrustment, roll) => (entrustment, Some(roll)),
+        };
+        Self { runs, erased, keepers, formers, entrustment, roll }
     }
 }
 

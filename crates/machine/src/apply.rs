@@ -30,6 +30,9 @@ impl View {
             Command::ExpireCircles { tenure, circles, salt } => {
                 self.expire_circles(tenure, &circles, salt, changes)
             }
+            Command::SweepByRoll { tenure, circles, roll } => {
+                self.sweep_by_roll(tenure, &circles, roll, changes)
+            }
             Command::SweepConfirmed { tenure, circles } => {
                 self.sweep(tenure, &circles, true, changes)
             }

@@ -9,7 +9,7 @@ use guildhall_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Ancestry, Checked, Demands, Halt, Incoming, Known, Misdated, Refused, TenureId};
+use super::{Ancestry, Checked, Demands, Halt, Incoming, Known, Misdated, Refused, Roll, TenureId};
 
 /// Signatures, chains and links in a command were checked by the replica that proposed it. Any
 /// command may be applied twice. A `salt` seeds the entries that the tenure key signs, and begins
@@ -172,6 +172,12 @@ pub enum Command {
     Placed {
         place: crate::Place,
         order: crate::ServerOrder,
+    },
+    /// A [`Self::SweepConfirmed`] that keeps the standby's word for it.
+    SweepByRoll {
+        tenure: TenureId,
+        circles: Vec<StreamId>,
+        roll: Roll,
     },
 }
 

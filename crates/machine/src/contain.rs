@@ -75,6 +75,7 @@ impl Command {
             | ExpireCircles { tenure, .. }
             | Sweep { tenure, .. }
             | SweepConfirmed { tenure, .. }
+            | SweepByRoll { tenure, .. }
             | Halt { tenure, .. }
             | Source { tenure, .. }
             | Target { tenure, .. }

@@ -87,6 +87,7 @@ impl Group {
             + self.circles.user_count() as u64 * USER_BYTES
             + of_refusals(self.tenure.refusals.rows().len())
             + self.tenure.backlog.footprint()
+            + self.tenure.ancestry.roll.as_ref().map_or(0, |roll| roll.bytes() as u64)
             + (self.tenure.awaited.rows() + self.tenure.goings.rows()) as u64 * SMALL_ROW_BYTES
     }
 }

@@ -50,13 +50,19 @@ impl Group {
     }
 
     /// Of a standby's whole copy, at its log's time `now`: it has all that was saved until this long ago.
-    pub fn lag_s(&self, now: Time) -> Option<u32> {
-        let age_s = now.saturating_sub(match self.tenure.following.as_ref()?.cut {
+    ///
+    /// A log cannot tell how long it stood still, if its clocks stood too or were set back. So its word
+    /// is enough only for a fresh cut, taken after `running_since`. Any other is also dated by `other_clock`.
+    pub fn lag_s(&self, now: Time, running_since: Option<Time>, other_clock: Time) -> Option<u32> {
+        let (shown, taken) = match self.tenure.following.as_ref()?.cut {
             LastCut::None => return None,
-            LastCut::Untimed(date) => self.shown_date(date),
-            LastCut::Timed { taken, .. } => taken.earliest,
-        });
+            LastCut::Untimed(date) => (self.shown_date(date), self.shown_date(date)),
+            LastCut::Timed { shown, taken, .. } => (shown, taken.earliest),
+        };
+        let age_s = now.saturating_sub(taken);
+        let is_fresh = age_s <= 2 * BEAT_S && running_since.is_some_and(|since| since < taken);
+        let others_age_s = if is_fresh { 0 } else { other_clock.saturating_sub(shown.min(taken)) };
         // The log's time may have run slower meanwhile, to meet its clocks.
-        Some(age_s.saturating_add(age_s / (SLEW - 1)))
+        Some(age_s.saturating_add(age_s / (SLEW - 1)).max(others_age_s))
     }
 }

@@ -61,7 +61,7 @@ impl View {
         copy.tenure.goings.has_removal_without_cause()
             || spare.streams.iter().any(|(id, kept)| match copy.streams.get(id) {
                 Some(new) => new.size() < kept.size(),
-                None => !spare.may_lose(kept, self.time),
+                None => !spare.may_lose(kept, self.time, copy.tenure.ancestry.roll.as_deref()),
             })
     }
 

@@ -4,6 +4,7 @@
 //! From its first cut on it can always be rescued. So it outlasts a handoff that fails, and it folds
 //! only [whole cuts](crate::cuts). If the next is too far on, it becomes [a spare](crate::spare).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use guildhall_protocol::limits::LINK_HOMES_MAX;
@@ -15,7 +16,7 @@ use guildhall_protocol::{
 use super::format::Rule;
 use super::{
     Awaited, Caused, Changes, Following, Group, Halt, Keeper, Known, LastCut, NextStep, Outcome,
-    Phase, TenureId, TenureState, View,
+    Phase, Roll, TenureId, TenureState, View,
 };
 use crate::history::Stream;
 
@@ -27,12 +28,18 @@ impl Group {
         standby.into_iter().chain(homes).take(LINK_HOMES_MAX).cloned().collect()
     }
 
-    /// Whether this standby's copy has itself seen the end of `circle`, by the log's time `now`.
-    pub(super) fn may_lose(&self, circle: &Stream, now: Time) -> bool {
+    /// Whether this standby's copy has itself seen the end of `circle`, by the log's time `now`, or
+    /// had before its disks went back.
+    pub(super) fn may_lose(&self, circle: &Stream, now: Time, roll: Option<&Roll>) -> bool {
+        // Format 4 signed no rolls, and timed no cuts.
+        let predates_rolls =
+            |it: &Following| it.went_back && !matches!(it.cut, LastCut::Timed { .. });
         !circle.tip().is_group_wide()
             && (circle.state().roster.is_empty()
                 || self.may_erase(circle, self.time(now))
-                || self.tenure.following.as_ref().is_some_and(|it| it.went_back))
+                || roll
+                    .is_some_and(|it| it.shows_end(self.tenure.last_cut(), &circle.tip().stream()))
+                || self.tenure.following.as_ref().is_some_and(predates_rolls))
     }
 
     /// It costs only the circle's own rows.
@@ -243,10 +250,25 @@ impl View {
 
     /// Whether neither the standby's copy `id` nor its spare has any of `circles` in use.
     pub fn has_seen_spent(&self, id: TenureId, circles: &[StreamId]) -> bool {
+        let roll = self.groups.get(&id).and_then(|copy| copy.tenure.ancestry.roll.as_deref());
         [id, id.spare()].iter().filter_map(|id| self.groups.get(id)).all(|copy| {
             let mut held = circles.iter().filter_map(|circle| copy.streams.get(circle));
-            held.all(|circle| copy.may_lose(circle, self.time))
+            held.all(|circle| copy.may_lose(circle, self.time, roll))
         })
+    }
+
+    /// The roll that lets the source erase `circles`, if the standby's copy `id` has seen them spent.
+    pub fn roll_without(
+        &self,
+        id: TenureId,
+        circles: &[StreamId],
+        key: &SecretKey,
+    ) -> Option<Roll> {
+        let copy = self.groups.get(&id).filter(|_| self.has_seen_spent(id, circles))?;
+        let (streams, spent) = (copy.streams.iter(), BTreeSet::from_iter(circles));
+        let in_use =
+            streams.filter(|(id, it)| !spent.contains(id) && !it.state().roster.is_empty());
+        Some(Roll::new((id.group, copy.tenure.last_cut()?), in_use.map(|(id, _)| id), key))
     }
 
     /// `None` unless this is a standby's copy that has seen all of `circles` spent.

@@ -13,7 +13,7 @@ use guildhall_protocol::limits::{DEADLINE_S_MAX, DORMANT_S};
 use guildhall_protocol::{Content, Head, Salt, Statement, StreamId, Time, Verdict};
 
 use super::format::Rule;
-use super::{Changes, Command, Group, Outcome, Phase, TenureId, View};
+use super::{Changes, Command, Group, Outcome, Phase, Roll, TenureId, View};
 use crate::history::Stream;
 
 /// One command erases circles until they and their rows number this many.
@@ -132,6 +132,20 @@ impl View {
             }
         }
         Some(Outcome::Done)
+    }
+
+    pub(super) fn sweep_by_roll(
+        &mut self,
+        id: TenureId,
+        circles: &[StreamId],
+        roll: Roll,
+        changes: &mut Changes,
+    ) -> Option<Outcome> {
+        let group = self.group_mut(id).filter(|group| group.may_sweep())?;
+        let kept = &mut Arc::make_mut(&mut group.tenure).ancestry.roll;
+        kept.as_ref().is_none_or(|kept| kept.date <= roll.date).then_some(())?;
+        *kept = Some(Arc::new(roll));
+        self.sweep(id, circles, true, changes)
     }
 
     pub(super) fn sweep(

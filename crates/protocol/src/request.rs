@@ -94,8 +94,8 @@ pub enum Request {
     Unregister(Signed<crate::Unregistration>),
     /// From the owner, to the authority: make the server at `hint` the standby.
     Appoint { amendment: Signed<crate::Amendment>, hint: Hint },
-    /// From the owner, to the standby: file this chain, and say how far behind the copy is.
-    Lag { word: Signed<Endorsement>, cosignature: Option<crate::Cosignature> },
+    /// From the owner, to the standby: file this chain, and say how far behind the copy is. `clock` is hers.
+    Lag { word: Signed<Endorsement>, cosignature: Option<crate::Cosignature>, clock: crate::Time },
     /// As [`Self::Register`], with a token that the home's operator has made.
     RegisterWithToken { registration: Signed<Registration>, token: String },
     /// To a home: replace the lists in this vault.

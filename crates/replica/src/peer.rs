@@ -226,6 +226,8 @@ pub enum PeerFrame {
     Certificates(Vec<(PublicKey, Certificate, Option<Signature>)>),
     /// A standby has more than any copy that lacks this commit of the group-wide stream.
     MoreUnless(Head),
+    /// A standby has seen the circles spent.
+    Roll(guildhall_machine::Roll),
 }
 
 /// Where an import goes in a copy, and the room that it needs.

@@ -34,6 +34,7 @@ impl Shard {
         while self.log.confirm().await.is_err() {
             sleep(TIMEOUT_MIN).await;
         }
+        self.state.running_since.get_or_init(|| self.log.now());
     }
 
     /// The log's status, in which a replica that is still applying entries is catching up.

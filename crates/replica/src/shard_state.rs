@@ -79,6 +79,8 @@ pub struct ShardState {
     are_reads_given_up: watch::Sender<bool>,
     /// Drawn with the first salt.
     process: OnceLock<Process>,
+    /// The log's time when this process first found itself current. It has not stood still since.
+    pub running_since: OnceLock<guildhall_protocol::Time>,
 }
 
 impl ShardState {
@@ -109,6 +111,7 @@ impl ShardState {
             comparison: Comparison::default(),
             cuts: Cuts::default(),
             process: OnceLock::new(),
+            running_since: OnceLock::new(),
             usage: Usage::default(),
             authors: Default::default(),
             allowances: Default::default(),

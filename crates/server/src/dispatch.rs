@@ -108,8 +108,8 @@ impl ServesUsers for Server {
             Request::Appoint { amendment, hint } => {
                 Box::pin(self.authority.appoint(amendment, Some(hint))).await?
             }
-            Request::Lag { word, cosignature } => {
-                Box::pin(self.authority.lag(word, cosignature)).await?
+            Request::Lag { word, cosignature, clock } => {
+                Box::pin(self.authority.lag(word, cosignature, clock)).await?
             }
             Request::Lookup(lookup) => self.home.lookup(lookup).await?,
             Request::Register(registration) => Box::pin(self.register(registration, None)).await?,

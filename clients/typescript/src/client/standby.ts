@@ -11,6 +11,7 @@ import { amend, chainAt, chainToExtend, cosign, knownChain, latest, linkTo, type
 import { orderLoss, reopen } from "./reopen.js";
 import type { GroupParts } from "./session.js";
 import { soleCall } from "./sole-call.js";
+import { wallTime } from "./time.js";
 import { never, race, sleep } from "./timing.js";
 
 /** How long a standby's first addresses are tried alone. */
@@ -47,7 +48,8 @@ export async function standby(parts: GroupParts, named?: Named): Promise<Standby
   const server = named?.server === provisions.standby ? named : await hintOf(parts, provisions.standby);
   const chain = { skipped: 0, records, card: null };
   const word = user.key.first.signed(hash.endorsement, { server: server.server, group, chain });
-  const request = { kind: "Lag", word, cosignature: cosign(user, hash.endorsement(word.value)) } as const;
+  const cosignature = cosign(user, hash.endorsement(word.value));
+  const request = { kind: "Lag", word, cosignature, clock: wallTime() } as const;
   return { server, lagS: (await soleCall(linkTo(parts, server), request, "Lag", user.timeLimitMs)).value };
 }
 

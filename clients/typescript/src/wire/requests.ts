@@ -135,7 +135,7 @@ export const Request = variants({
   Recall: { value: signed(Recall) },
   Unregister: { value: signed(Unregistration) },
   Appoint: { amendment: signed(Amendment), hint: Hint },
-  Lag: { word: signed(Endorsement), cosignature: option(Cosignature) },
+  Lag: { word: signed(Endorsement), cosignature: option(Cosignature), clock: u32 },
   RegisterWithToken: { registration: signed(Registration), token: string },
   Relist: { value: signed(Relisting) },
 });

@@ -7,7 +7,7 @@ use guildhall_host::{Lane, Route};
 use guildhall_machine::{Command, Known, Phase, TargetStep, TenureId, footprint};
 use guildhall_protocol::{
     Amendment, Card, Chain, Contest, Cosignature, Endorsement, Frame, GroupId, Hint, Problem,
-    Provision, PublicKey, Record, Signature, Signed,
+    Provision, PublicKey, Record, Signature, Signed, Time,
 };
 use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
 use guildhall_replica::{Answer, COMMAND_BYTES, Floor, Load, bad_request};
@@ -158,6 +158,7 @@ impl Authority {
         self: &Arc<Self>,
         word: Signed<Endorsement>,
         cosignature: Option<Cosignature>,
+        owners_clock: Time,
     ) -> Answer<Frame> {
         let (replica, group) = (&self.replica, word.value.group);
         // She may be here before the authority's first call. Her chain then has this server's consent.
@@ -184,6 +185,7 @@ impl Authority {
             return Err(Problem::NotAllowed.into());
         }
         let copy = copy.filter(|it| shard.state.is_sound(it));
-        Ok(Frame::Lag(copy.and_then(|it| it.lag_s(shard.log.latest_time()))))
+        let (now, since) = (shard.log.latest_time(), shard.state.running_since.get().copied());
+        Ok(Frame::Lag(copy.and_then(|it| it.lag_s(now, since, owners_clock))))
     }
 }

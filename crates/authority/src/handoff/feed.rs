@@ -173,16 +173,25 @@ impl Feed {
         &self,
         courier: &Courier,
         attempt: u64,
+        sent: &Group,
         circles: Vec<StreamId>,
     ) -> Result<(), Failure> {
         let (tenure, shard) = (self.local.id, self.local.shard());
         let request =
             PeerRequest::Spent { tenure: tenure.next(), attempt, circles: circles.clone() };
-        let is_seen = matches!(courier.send(&request, Pace::Urgent).await?, PeerFrame::Yes);
+        let PeerFrame::Roll(roll) = courier.send(&request, Pace::Urgent).await? else {
+            return Ok(());
+        };
+        if roll.streams() > sent.streams.len()
+            || roll.date > sent.time(shard.log.time_limit())
+            || !roll.is_of(&self.chain)
+        {
+            return Err(again("its word on the ends of circles is malformed"));
+        }
         // A follower's refill starts again if a circle that it was told to fetch is gone.
-        if is_seen && !shard.log.awaits_refill() {
+        if !shard.log.awaits_refill() {
             // If it fails, they are still spent at the next cut.
-            let _ = shard.propose(&Command::SweepConfirmed { tenure, circles }).await;
+            let _ = shard.propose(&Command::SweepByRoll { tenure, circles, roll }).await;
         }
         Ok(())
     }
@@ -232,7 +241,7 @@ impl Feed {
                 }
                 on_cut();
                 if let Some(circles) = spent {
-                    self.sweep(courier, attempt, circles).await?;
+                    self.sweep(courier, attempt, &group, circles).await?;
                 }
             }
             sleep_until(began + CUT_PERIOD).await;

@@ -351,8 +351,8 @@ pub async fn spent(
     circles: Vec<StreamId>,
 ) -> Answer<PeerFrame> {
     let _ticket = admit_circles(local, caller, attempt, &circles).await?;
-    let is_seen = local.shard().confirmed_view().await?.has_seen_spent(local.id, &circles);
-    Ok(if is_seen { PeerFrame::Yes } else { PeerFrame::No })
+    let (view, key) = (local.shard().confirmed_view().await?, &local.replica().config.key);
+    Ok(view.roll_without(local.id, &circles, key).map_or(PeerFrame::No, PeerFrame::Roll))
 }
 
 async fn admit_circles(
@@ -372,13 +372,17 @@ pub async fn misdated(
     local: &LocalTenure,
     caller: PublicKey,
     attempt: u64,
-    (misdated, ancestry): (Vec<Misdated>, Ancestry),
+    (misdated, mut ancestry): (Vec<Misdated>, Ancestry),
 ) -> Answer<PeerFrame> {
     if misdated.len() > MISDATED_MAX || !ancestry.within_limits() {
         return Err(bad_request("too many spans of dates, or of earlier copies"));
     }
-    let bytes = size_of_val(&misdated[..]);
+    let bytes = size_of_val(&misdated[..]) + ancestry.roll.as_ref().map_or(0, |it| it.bytes());
     let _ticket = admit_piece(local, caller, attempt, bytes).await?;
+    // It may be a former standby's.
+    ancestry
+        .roll
+        .take_if(|roll| local.glance().is_none_or(|it| !roll.is_of(&it.group.tenure.chain)));
     let _booking = local.replica().space.book(Floor::Copies, bytes).await?;
     let command = Command::Target {
         tenure: local.id,

@@ -9,7 +9,7 @@ use guildhall_flow::{UPKEEP_PERIOD, WAIT_LIMIT};
 use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{
     Chain, CopyChoice, Endorsement, Frame, Hint, Problem, Provision, PublicKey, Refusal, Request,
-    Tenure,
+    Tenure, Time,
 };
 use tokio::time::{sleep, timeout};
 
@@ -78,7 +78,9 @@ impl Group {
         let (hint, client) = (self.standby_hint(server).await?, self.client());
         let word = Endorsement { server, group: self.id(), chain: chain.part(0, None) };
         let cosignature = client.keyring().cosign(&word);
-        let request = Request::Lag { word: client.keyring().first().sign(word), cosignature };
+        let clock = client.clock().wall().as_secs() as Time;
+        let request =
+            Request::Lag { word: client.keyring().first().sign(word), cosignature, clock };
         let Frame::Lag(lag_s) = client.call(&client.link(&hint), &request).await? else {
             return Err(Error::Lied { server, lie: Lie::Shape });
         };

@@ -1,20 +1,69 @@
-//! Cuts a long pass by time, for a receiver that folds only whole cuts.
+//! Cuts a long pass, for a receiver that folds only whole cuts.
 //!
-//! A group's time never falls along its log. So its commits up to any second are a state that it has had.
+//! Neither a group's time nor its tenure falls along its log. So its commits up to any [`Moment`] are a
+//! state that it has had. Within one, their order is known only if they are all of one stream.
 
 use std::collections::BTreeMap;
 
 use guildhall_machine::history::{Archive, BLOCK_SLOTS, Reach, ReadError, Reader};
-use guildhall_machine::{BACKLOG_BYTES_MAX, NextStep};
-use guildhall_protocol::{Slot, decode};
+use guildhall_machine::{BACKLOG_BYTES_MAX, Group, NextStep};
+use guildhall_protocol::{Content, Slot, StreamId, Time, decode};
 
-use super::Pass;
+use super::{Pass, Sizes};
 
 /// The rest of the receiver's room is for a busy second, and for a purge that lies some cuts ahead.
 const CUT_BYTES: usize = BACKLOG_BYTES_MAX as usize / 8;
+/// Each holds the blocks that it has read, and a group may have thousands of streams.
+const READERS_MAX: usize = 32;
 
 /// The start of a pass, the step that ends it, and the rest.
 pub type Split = (Pass, NextStep, Pass);
+
+/// A commit's date, and the tenure that its stream was in before it.
+type Moment = (Time, u32);
+
+/// The latest moment of which a cut has a commit.
+#[derive(Default)]
+struct Edge {
+    moment: Moment,
+    /// The stream of those commits, if they have but one.
+    sole: Option<StreamId>,
+}
+
+impl Edge {
+    fn include(&mut self, moment: Moment, stream: StreamId) {
+        if moment > self.moment {
+            *self = Self { moment, sole: Some(stream) };
+        } else if moment == self.moment && self.sole != Some(stream) {
+            self.sole = None;
+        }
+    }
+}
+
+struct Readers<'a> {
+    group: &'a Group,
+    archive: &'a Archive,
+    reach: Reach,
+    open: BTreeMap<StreamId, Reader<'a>>,
+}
+
+impl<'a> Readers<'a> {
+    fn of(&mut self, id: StreamId) -> &Reader<'a> {
+        if self.open.len() >= READERS_MAX && !self.open.contains_key(&id) {
+            self.open.clear();
+        }
+        let new = || Reader::new(&self.group.streams[&id], self.archive, self.reach);
+        self.open.entry(id).or_insert_with(new)
+    }
+}
+
+/// The tenure that a stream is in after `slot`.
+fn tenure_after(slot: &Slot, tenure: u32) -> u32 {
+    match slot.entry().map(|entry| &entry.content) {
+        Some(Content::Seal { .. }) => tenure + 1,
+        content => content.and_then(Content::begins).unwrap_or(tenure),
+    }
+}
 
 impl Pass {
     /// Splits it at an early cut, unless it is short.
@@ -22,47 +71,12 @@ impl Pass {
         if self.next(archive, reach)?.1.is_done() {
             return Ok(None);
         }
-        let streams = &self.group.streams;
-        let readers = BTreeMap::from_iter(
-            streams.iter().map(|(id, it)| (*id, Reader::new(it, archive, reach))),
-        );
-        // Where the cut is so far, and the time of each stream's next slot.
-        let mut sizes = BTreeMap::from_iter(streams.iter().map(|(id, it)| (*id, it.size())));
-        let mut next = BTreeMap::new();
-        for &(count, id, end) in &self.left {
-            sizes.insert(id, end - count);
-            next.insert((readers[&id].slot(end - count)?.time(), id), end);
-        }
-        // It must include all that the receiver has.
-        let (mut time, mut bytes) = (0, 0);
-        for (id, &size) in sizes.iter().filter(|(_, size)| **size > 0) {
-            let tip = streams[id].tip();
-            let last =
-                if size == tip.size() { tip.time() } else { readers[id].slot(size - 1)?.time() };
-            time = time.max(last);
-        }
-        loop {
-            let Some(((second, id), end)) = next.pop_first() else { return Ok(None) };
-            if bytes >= CUT_BYTES && second > time {
-                break;
-            }
-            let (reader, size) = (&readers[&id], sizes.entry(id).or_default());
-            let slots = reader
-                .slots(*size..end.min((*size + 1).next_multiple_of(BLOCK_SLOTS)), usize::MAX)?;
-            let is_due =
-                |slot: &&[u8]| decode::<Slot>(slot).is_ok_and(|slot| slot.time() == second);
-            for slot in slots.encoded().take_while(is_due) {
-                (*size, bytes) = (*size + 1, bytes + slot.len());
-            }
-            if *size < end {
-                next.insert((reader.slot(*size)?.time(), id), end);
-            }
-            time = time.max(second);
-        }
+        let mut readers = Readers { group: &self.group, archive, reach, open: BTreeMap::new() };
+        let Some((sizes, time)) = self.early_cut(&mut readers)? else { return Ok(None) };
         let heads = sizes.iter().filter(|(_, size)| **size > 0).map(|(id, &size)| {
-            match streams[id].tip() {
+            match self.group.streams[id].tip() {
                 tip if tip.size() == size => Ok(tip.previous()),
-                _ => readers[id].id(size - 1),
+                _ => readers.of(*id).id(size - 1),
             }
         });
         let heads = self.group.digest_of_heads(heads.collect::<Result<_, _>>()?);
@@ -71,5 +85,50 @@ impl Pass {
             .unzip();
         let [first, rest] = [first, rest].map(|left| Self::of(self.group.clone(), left));
         Ok(Some((first, NextStep::Cut { heads, time, taken: None }, rest)))
+    }
+
+    /// The streams' sizes at the first cut after [`CUT_BYTES`], and its date. `None` if that is the end.
+    fn early_cut(&self, readers: &mut Readers<'_>) -> Result<Option<(Sizes, Time)>, ReadError> {
+        let streams = &self.group.streams;
+        // Where the cut is so far, and the moment of each stream's next slot.
+        let mut sizes = BTreeMap::from_iter(streams.iter().map(|(id, it)| (*id, it.size())));
+        let (mut next, mut edge, mut bytes) = (BTreeMap::new(), Edge::default(), 0);
+        // It must include all that the receiver has.
+        for &(count, id, end) in &self.left {
+            let (reader, start) = (readers.of(id), end - count);
+            let tenure = reader.opening(start)?.tenure;
+            sizes.insert(id, start);
+            next.insert(((reader.slot(start)?.time(), tenure), id), end);
+            if start > 0 {
+                edge.include((reader.slot(start - 1)?.time(), tenure), id);
+            }
+        }
+        for (id, stream) in streams.iter().filter(|(id, it)| sizes[*id] == it.size()) {
+            edge.include((stream.tip().time(), stream.tip().tenure()), *id);
+        }
+        while let Some(((moment, id), end)) = next.pop_first() {
+            let (reader, size) = (readers.of(id), sizes.entry(id).or_default());
+            let slots = reader
+                .slots(*size..end.min((*size + 1).next_multiple_of(BLOCK_SLOTS)), usize::MAX)?;
+            // A message is no part of the step before it.
+            let is_between_steps = (edge.moment, edge.sole) == (moment, Some(id))
+                && next.keys().next().is_none_or(|(other, _)| *other > moment)
+                && slots.encoded().next().and_then(Slot::message_time).is_some();
+            if bytes >= CUT_BYTES && (moment > edge.moment || is_between_steps) {
+                return Ok(Some((sizes, edge.moment.0)));
+            }
+            let mut tenure = moment.1;
+            for encoded in slots.encoded() {
+                let due = decode::<Slot>(encoded).ok().filter(|it| (it.time(), tenure) == moment);
+                let Some(slot) = due else { break };
+                (*size, bytes) = (*size + 1, bytes + encoded.len());
+                tenure = tenure_after(&slot, tenure);
+            }
+            if *size < end {
+                next.insert(((reader.slot(*size)?.time(), tenure), id), end);
+            }
+            edge.include(moment, id);
+        }
+        Ok(None)
     }
 }

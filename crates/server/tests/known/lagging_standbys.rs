@@ -1,8 +1,6 @@
-//! What still leaves a standby behind, or takes from it.
+//! What still leaves a standby behind.
 
-use guildhall_host::Route;
-use guildhall_protocol::{Card, Policy};
-use guildhall_server::peers::{Heard, PeerFrame, PeerRequest, TenureId};
+use guildhall_protocol::Policy;
 
 use crate::harness::*;
 use crate::stage::*;
@@ -13,7 +11,7 @@ async fn is_level(scene: &Scene) -> bool {
 
 #[test]
 #[should_panic(expected = "K935: the standby stays behind")]
-fn a_standby_with_room_for_one_copy_catches_up_after_a_burst() {
+fn a_standby_with_room_for_one_copy_catches_up_after_a_burst_in_two_streams() {
     lift_quotas();
     run(async {
         let (scene, standby) = scene_with_standby_of(112).await;
@@ -25,57 +23,12 @@ fn a_standby_with_room_for_one_copy_catches_up_after_a_burst() {
         assert!(is_level(&scene).await);
         part(&scene, &scene.first, &standby);
         sleep(seconds(60)).await;
-        scene.repeat(scene.stream, &"x".repeat(50_000), 360).await;
+        let circle = scene.owner.create_circle("other", Policy::Full).await.unwrap();
+        for stream in [scene.stream, circle].repeat(3) {
+            scene.repeat(stream, &"x".repeat(50_000), 60).await;
+        }
         scene.world.heal();
         sleep(seconds(180)).await;
         assert!(is_level(&scene).await, "K935: the standby stays behind");
-    });
-}
-
-#[test]
-#[should_panic(expected = "K633: the standby stays behind")]
-fn a_standby_whose_disks_went_back_catches_up_with_a_source_that_has_none_of_its_ticks() {
-    run(async {
-        let (scene, standby) = scene_with_standby_of(256).await;
-        let circle = scene.owner.create_circle("brief", Policy::Full).await.unwrap();
-        sleep(seconds(2)).await;
-        let snapshot = standby.back_up();
-        scene.owner.leave(circle).await.unwrap();
-        sleep(seconds(360)).await;
-        standby.crash_all();
-        let _third = scene.hand_off("third").await;
-        scene.first.crash_all();
-        standby.restore(&snapshot).await;
-        sleep(seconds(180)).await;
-        assert!(is_level(&scene).await, "K633: the standby stays behind");
-    });
-}
-
-#[test]
-#[should_panic(expected = "K633: the standby has dropped the circle")]
-fn a_restored_standby_drops_no_circle_on_its_sources_bare_word() {
-    run(async {
-        let (scene, standby) = scene_with_standby_of(256).await;
-        let circle = scene.owner.create_circle("in use", Policy::Full).await.unwrap();
-        scene.owner.send_text(circle, "KEPT").await.unwrap();
-        sleep(seconds(2)).await;
-        let (chain, keeper) =
-            (scene.owner.locate().await.unwrap(), Keeper::new(&scene.world, "keeper", &standby));
-        keeper.back_up().await.unwrap();
-        scene.first.crash_all();
-        keeper.restore(&standby, &[0]).await;
-        let wire = scene.wire(Some(scene.first.key()));
-        let ask = async |request: PeerRequest| {
-            Heard::from_prefixed(&wire.raw((&standby, 0), Route::Server, request.to_bytes()).await)
-        };
-        let card = Card { hint: scene.first.hint(), serial: 0, name: "first".into(), web: None };
-        let (records, source) = (chain.records().to_vec(), scene.first.config.key.sign(card));
-        let answer = ask(PeerRequest::Follow { group: chain.group(), records, source }).await;
-        let Some(Heard::Peer(PeerFrame::Following { attempt, .. })) = answer else { panic!() };
-        let tenure = TenureId::current(&chain).next();
-        ask(PeerRequest::Erased { tenure, attempt, circles: vec![circle] }).await;
-        sleep(seconds(60)).await;
-        let is_kept = !standby.files_with(b"KEPT").is_empty();
-        assert!(is_kept, "K633: the standby has dropped the circle");
     });
 }

@@ -21,21 +21,6 @@ fn clocks_that_are_wrong_for_minutes_after_a_boot_end_no_invite_with_no_witness(
 }
 
 #[test]
-#[should_panic(expected = "K734: the lag is too short")]
-fn the_lag_counts_a_stop_during_which_the_standbys_clocks_were_set_back() {
-    run(async {
-        let (scene, standby) = scene_with_standby_of(256).await;
-        standby.crash_all();
-        scene.say("unseen").await;
-        sleep(seconds(300)).await;
-        scene.first.crash_all();
-        boot_with_clocks(&standby, -300).await;
-        let lag = scene.owner.standby().await.unwrap().unwrap().lag.unwrap();
-        assert!(lag >= seconds(300), "K734: the lag is too short");
-    });
-}
-
-#[test]
 #[should_panic(expected = "K742: the invite has ended")]
 fn a_rescue_at_a_standby_that_is_ahead_ends_no_invite() {
     run(async {

@@ -162,3 +162,17 @@ fn a_rescue_purges_nothing_by_a_leap_that_the_source_made_during_the_feed() {
         assert!(has_fresh(scene).await);
     });
 }
+
+#[test]
+fn the_lag_counts_a_stop_during_which_the_standbys_clocks_were_set_back() {
+    run(async {
+        let (scene, standby) = scene_with_standby_of(256).await;
+        standby.crash_all();
+        scene.say("unseen").await;
+        sleep(seconds(300)).await;
+        scene.first.crash_all();
+        boot_with_clocks(&standby, -300).await;
+        let lag = scene.owner.standby().await.unwrap().unwrap().lag.unwrap();
+        assert!(lag >= seconds(300), "the lag is too short");
+    });
+}

@@ -447,7 +447,7 @@ fn it_signs_no_rescue_before_its_copy_is_whole_and_tells_only_the_owner_when_tha
         let word = Endorsement { server, group: chain.group(), chain: chain.part(0, None) };
         let order = stranger.sign(chain.loss_order(server));
         let requests = [
-            Request::Lag { word: stranger.sign(word), cosignature: None },
+            Request::Lag { clock: 0, word: stranger.sign(word), cosignature: None },
             Request::Reopen {
                 chain: chain.part(0, None),
                 order,

@@ -161,7 +161,7 @@ impl Twin {
         let Some(server) = chain.provisions().standby else { return };
         let (group, chain) = (chain.group(), chain.part(0, None));
         let word = key_of("owner").sign(guildhall_protocol::Endorsement { server, group, chain });
-        let request = Request::Lag { word, cosignature: None };
+        let request = Request::Lag { clock: 0, word, cosignature: None };
         self.record("the lag", (&self.second, 0), &self.wire, &request).await;
     }
 
@@ -180,6 +180,7 @@ impl Twin {
                 choice: guildhall_protocol::CopyChoice::Named,
             },
             Request::Lag {
+                clock: 0,
                 word: outsider.sign(guildhall_protocol::Endorsement { server, group, chain: part }),
                 cosignature: None,
             },
