@@ -1,5 +1,7 @@
 //! Where work runs.
 
+use std::sync::{Arc, Mutex};
+
 use futures::future::BoxFuture;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
@@ -57,6 +59,23 @@ impl dyn Threads {
     /// Awaits the result of [`Threads::spawn_bulk`].
     pub async fn bulk<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
         result_of(job, |job| self.spawn_bulk(job)).await
+    }
+
+    /// The same for a job that changes nothing. Dropping the future frees one that has not begun, with
+    /// all that it holds, however long the queue is.
+    pub async fn bulk_read<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let (sender, result) = oneshot::channel();
+        let awaited = Arc::new(Mutex::new(Some(job)));
+        let queued = Arc::downgrade(&awaited);
+        self.spawn_bulk(Box::new(move || {
+            if let Some(job) = queued.upgrade().and_then(|job| job.lock().ok()?.take()) {
+                drop(sender.send(job()));
+            }
+        }));
+        finished(result).await
     }
 
     /// Awaits the result of [`Threads::spawn_background`].
@@ -134,12 +153,22 @@ impl Drop for Task {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
     use futures::FutureExt;
 
     use super::*;
+
+    #[test]
+    fn a_bulk_read_that_nobody_awaits_any_more_holds_nothing() {
+        tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(async {
+            let (threads, view): (&dyn Threads, _) = (&InlineThreads, Arc::new(7));
+            let read = |view: Arc<u8>| threads.bulk_read(move || *view);
+            assert_eq!(read(view.clone()).now_or_never(), None);
+            assert_eq!(Arc::strong_count(&view), 1);
+            assert_eq!(read(view).await, 7);
+        });
+    }
 
     #[test]
     fn a_read_that_nobody_awaits_any_more_is_not_begun() {

@@ -30,6 +30,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 pub use self::save::{Saved, save};
+pub use self::seconds::second_key;
 use self::table::{Rows, fold};
 use super::homes::{HomeRow, HomeRows};
 use super::{FORMAT, Group, Known, Mandates, Refused, TenureId, TenureState, Ticks, View};
@@ -95,15 +96,17 @@ pub fn spaces_of_stream(blocks: Space) -> [Space; 4] {
 }
 
 fn spaces(view: &View) -> BTreeSet<Space> {
-    let tenures =
-        view.groups.values().flat_map(|group| spaces_of_tenure(group.id(), group.tenure.arrival));
-    let streams = view.groups.values().flat_map(|group| group.streams.values());
-    let streams = streams.flat_map(|stream| spaces_of_stream(stream.space));
-    streams
-        .chain(tenures)
-        .chain([ROOT.space, orders::SPACE, losses::SPACE, deposits::SPACE])
-        .flat_map(|it| [it, seconds::second(it)])
-        .collect()
+    let mut twice = vec![ROOT.space, orders::SPACE, losses::SPACE, deposits::SPACE];
+    let mut once = Vec::new();
+    for group in view.groups.values() {
+        twice.extend(spaces_of_tenure(group.id(), group.tenure.arrival));
+        for stream in group.streams.values() {
+            let [blocks, table, names, skeletons] = spaces_of_stream(stream.space);
+            twice.extend([table, names]);
+            once.extend([blocks, skeletons]);
+        }
+    }
+    twice.into_iter().flat_map(|it| [it, seconds::second(it)]).chain(once).collect()
 }
 
 /// The last checkpoint with its mark, or an empty view.

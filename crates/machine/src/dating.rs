@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Taken;
 
-/// While a group is ahead of its log, its time loses one part in this many. So does a log that is
-/// ahead of its clocks.
+/// While a group is ahead of its log, its time loses one part in this many, as does a log that is
+/// ahead of its clocks. While it is behind, it gains as much.
 pub(super) const SLEW: u32 = 16;
 /// The most of [`Misdated`] that a handoff carries.
 pub const MISDATED_MAX: usize = 64;
@@ -36,10 +36,14 @@ impl Misdated {
 pub struct Dating {
     /// The log's time at the activation, or at the last cut of a standby's copy.
     began: Time,
-    /// How far the group's time was ahead of that.
-    lead_s: u32,
+    /// How far the group's time was ahead of that. Only a rescue leaves it behind.
+    lead_s: i32,
     /// What the source has said of earlier tenures' commits.
     inherited: Vec<Misdated>,
+}
+
+fn signed(seconds: u32) -> i32 {
+    seconds.try_into().unwrap_or(i32::MAX)
 }
 
 impl Dating {
@@ -50,7 +54,7 @@ impl Dating {
 
     /// The tenure begins at the log's time `now`, after seals of the time `sealed`.
     pub(super) fn begin(&mut self, now: Time, sealed: Time) {
-        (self.began, self.lead_s) = (now, sealed.saturating_sub(now));
+        (self.began, self.lead_s) = (now, signed(sealed.saturating_sub(now)));
         // A source may have said nothing. If its seals were only late, this keeps text longer.
         if self.inherited.is_empty() {
             self.inherited.push(Misdated::everything(now.saturating_sub(sealed)));
@@ -63,29 +67,40 @@ impl Dating {
     /// The tenure begins on a standby's copy, whose group's time was `date` when it was `taken`. From
     /// there on the group is dated as if it had been handed here, so later leaps of the log count.
     pub(super) fn begin_at_cut(&mut self, date: Time, Taken { earliest, latest }: Taken) {
-        self.inherited.push(Misdated::everything(latest.saturating_sub(date)));
-        self.begin(latest, date);
-        self.began = earliest;
+        // A leap up to the log's time would end the group's invites.
+        let behind_s = earliest.min(latest).saturating_sub(date);
+        self.inherited.push(Misdated::everything((latest - behind_s).saturating_sub(date)));
+        self.begin(latest - behind_s, date);
+        (self.began, self.lead_s) = (earliest, self.lead_s - signed(behind_s));
     }
 
     /// How far the group's time is ahead when the log's is `time`.
-    pub fn lead_s(&self, time: Time) -> u32 {
-        self.lead_s.saturating_sub(time.saturating_sub(self.began) / SLEW)
+    pub fn lead_s(&self, time: Time) -> i32 {
+        let closed_s = signed(time.saturating_sub(self.began) / SLEW);
+        self.lead_s - self.lead_s.clamp(-closed_s, closed_s)
     }
 
     /// The date of what is committed at the log's time `time`.
     pub(super) fn date(&self, time: Time) -> Time {
-        time.saturating_add(self.lead_s(time))
+        time.saturating_add_signed(self.lead_s(time))
+    }
+
+    /// What another server must know of the commits' ages at the log's time `now`. It cannot tell when
+    /// the group's time has run fast, so all that it has gained counts against each commit.
+    pub fn misdated(&self, now: Time, leaps: &[Misdated]) -> Vec<Misdated> {
+        let by_s = self.lead_s(now).saturating_sub(self.lead_s).max(0).unsigned_abs();
+        let end = self.date(self.began.saturating_add(by_s.saturating_mul(SLEW)));
+        self.spans(leaps, (by_s > 0).then_some(Misdated { start: 0, end, by_s }))
     }
 
     /// The dates that are too early, latest first, if `leaps` are those of the log.
-    pub fn misdated(&self, leaps: &[Misdated]) -> Vec<Misdated> {
+    fn spans(&self, leaps: &[Misdated], gained: Option<Misdated>) -> Vec<Misdated> {
         let own = leaps.iter().filter(|leap| leap.end > self.began).map(|leap| Misdated {
             start: self.date(leap.start),
             end: self.date(leap.end),
             by_s: leap.by_s,
         });
-        let mut all = Vec::from_iter(own.chain(self.inherited.iter().copied()));
+        let mut all = Vec::from_iter(own.chain(gained).chain(self.inherited.iter().copied()));
         all.sort_by_key(|it| std::cmp::Reverse(it.end));
         // One place is left for the next handoff's own. To join the oldest makes nothing older.
         while all.len() >= MISDATED_MAX
@@ -100,8 +115,8 @@ impl Dating {
 
     /// The latest date that is certainly `age_s` old at the log's time `now`.
     pub fn cutoff(&self, now: Time, leaps: &[Misdated], age_s: u32) -> Option<Time> {
-        let cutoff = self.date(now).checked_sub(age_s)?;
-        self.misdated(leaps).iter().try_fold(cutoff, |cutoff, &Misdated { start, end, by_s }| {
+        let cutoff = self.date(now).checked_sub(age_s)?.min(self.date(now.saturating_sub(age_s)));
+        self.spans(leaps, None).iter().try_fold(cutoff, |cutoff, &Misdated { start, end, by_s }| {
             match (start..end).contains(&cutoff) {
                 true => cutoff.checked_sub(by_s).max(start.checked_sub(1)),
                 false => Some(cutoff),

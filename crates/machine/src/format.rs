@@ -57,6 +57,8 @@ pub(crate) enum Rule {
     StandingDeclines,
     /// An owner whose recovery key the group knows adds no record under their first key.
     OwnersPhrase,
+    /// An empty circle that waits for the standby loses its name and topic with its messages.
+    AbandonedNamesGo,
     /// A copy refuses no commit by a rate.
     CopiesHaveNoRates,
     /// A copy has no entry that its source has committed twice, unless the owner demands nothing of it.
@@ -100,7 +102,7 @@ impl Rule {
             CountedRefusals | Limits | StrictImports => 2,
             Heirs | OffersEndWithStays | LinksSpentTogether | HomesAreTold | HaltsEnd | Dating => 3,
             Ancestry | EarlySeals | HomesInStream | Turns | WholeCuts => 4,
-            AbandonedTargetsAreTold => 5,
+            AbandonedNamesGo | AbandonedTargetsAreTold => 5,
             CopiesHaveNoRepeats | Proposers | WarrantedHeirs => 5,
             OwnersPhrase | StandingDeclines => 5,
             CopiesHaveNoRates | PurgesAreChecked | StandbysOwePurges => 5,

@@ -89,7 +89,9 @@ pub use charges::{
     Cause, Caused, Charge, ENTRY_BYTES, FREE_PER_HOUR, charge, content_bytes, removes,
 };
 pub use checked::{Checked, Flaw, Hashed, Run};
-pub use checkpoint::{Saved, load, remove_unused, salvage, save, spaces_of_stream, unused};
+pub use checkpoint::{
+    Saved, load, remove_unused, salvage, save, second_key, spaces_of_stream, unused,
+};
 pub use command::{
     Command, Foretold, HomeStep, LostKey, NextStep, Outcome, SourceStep, TargetStep, Write, Written,
 };

@@ -5,12 +5,13 @@
 //! a second time, and the last member's tail gets their removal.
 //!
 //! A standby erases only what it has itself seen spent. So until it confirms that, or is dismissed, the
-//! commits that show it are kept. An empty circle's messages expire on time all the same.
+//! commits that show it are kept. An empty circle's messages, name and topic go on time all the same.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use guildhall_protocol::limits::{DEADLINE_S_MAX, DORMANT_S};
-use guildhall_protocol::{Content, Head, Salt, Statement, StreamId, Time, Verdict};
+use guildhall_protocol::limits::{DEADLINE_S_MAX, DORMANT_S, MISSING_RANGES_MAX};
+use guildhall_protocol::{Content, Head, Numbering, Salt, Statement, StreamId, Time, Verdict};
 
 use super::format::Rule;
 use super::{Changes, Command, Group, Outcome, Phase, Roll, TenureId, View};
@@ -24,6 +25,14 @@ fn has_abandoned_messages(circle: &Stream) -> bool {
     circle.state().roster.is_empty()
         && circle.tip().messages() > 0
         && circle.expired() + 1 < circle.size()
+}
+
+/// The slots that hold an empty circle's present and former names and topics, in order.
+fn abandoned_names(circle: &Stream) -> BTreeSet<u64> {
+    let state = circle.state();
+    let present = state.settings.namings.iter().flatten().map(|naming| naming.position);
+    let all = present.chain(state.names.former.keys().copied());
+    all.take(if state.roster.is_empty() { MISSING_RANGES_MAX } else { 0 }).collect()
 }
 
 impl Group {
@@ -68,7 +77,9 @@ impl Group {
     /// The commands for what can be done about those without a word from the standby.
     pub fn sweeps(&self, now: Time, salt: Salt) -> Vec<Command> {
         let (tenure, has_standby) = (self.id(), self.tenure.standby().is_some());
-        let lists = self.spent_circles_where(now, |it| !has_standby || has_abandoned_messages(it));
+        let lists = self.spent_circles_where(now, |it| {
+            !has_standby || has_abandoned_messages(it) || !abandoned_names(it).is_empty()
+        });
         let command = |circles| match has_standby {
             true => Command::ExpireCircles { tenure, circles, salt },
             false => Command::Sweep { tenure, circles },
@@ -123,11 +134,18 @@ impl View {
         let mut sequencer = self.sequencer(id, salt, changes).filter(|it| it.group.may_sweep())?;
         for name in circles {
             let group = &sequencer.group;
-            if let Some(circle) = group.streams.get(name)
-                && group.may_erase(circle, sequencer.time)
-                && has_abandoned_messages(circle)
-            {
-                let before = group.tenure.chain.current().position(circle.size());
+            let spent = group.streams.get(name).filter(|it| group.may_erase(it, sequencer.time));
+            let Some(circle) = spent.cloned() else { continue };
+            let chain = group.tenure.chain.clone();
+            let numbering = Numbering::new(&circle.state().settings, chain.current());
+            let positions = abandoned_names(&circle).into_iter().map(|at| numbering.position(at));
+            let ranges = Vec::from_iter(positions.map(|at| at..at + 1));
+            if !ranges.is_empty() && sequencer.rules.has(Rule::AbandonedNamesGo) {
+                sequencer.author(*name, Content::Missing { ranges }, None).ok()?;
+            }
+            let circle = &sequencer.group.streams[name];
+            if has_abandoned_messages(circle) {
+                let before = chain.current().position(circle.size());
                 sequencer.author(*name, Content::Expire { before, retention_s: 0 }, None).ok()?;
             }
         }

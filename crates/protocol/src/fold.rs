@@ -351,7 +351,8 @@ impl State {
             }
             Content::Loss { owner, .. } => owner == self.new_owner(tip, place.tenure),
             Content::Missing { ref ranges } => {
-                self.settings.admit_missing(ranges, place.position)
+                let is_abandoned = !tip.is_group_wide() && self.roster.is_empty();
+                (is_abandoned || self.settings.admit_missing(ranges, place.position))
                     && ascending(ranges)
                     && ranges.iter().all(|range| self.holds(range.clone(), place))
             }

@@ -39,6 +39,12 @@ pub fn salvage(
         mended.into_iter().for_each(|file| report(Salvaged::Mended { log, file }));
         let given_up = PackStore::give_up_packs(host.disk.clone(), current, sealed)?;
         given_up.into_iter().for_each(|file| report(Salvaged::LostFile { log, file }));
+        let replaced = PackStore::replace_lost_packs(
+            host.disk.clone(),
+            (current, sealed),
+            guildhall_machine::second_key,
+        )?;
+        replaced.into_iter().for_each(|file| report(Salvaged::LostFile { log, file }));
         let store =
             PackStore::open_as_it_is(host.disk.clone(), current, sealed, Limits::default())?;
         let (archive, mut lost) = (Archive::new(std::sync::Arc::new(store)), Vec::new());

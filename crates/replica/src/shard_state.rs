@@ -247,7 +247,7 @@ impl ShardState {
         read: impl FnOnce(&Archive, Reach) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, ReadError> {
         let state = self.clone();
-        let read = self.host.threads.bulk(move || read(&state.archive, Reach::Bulk));
+        let read = self.host.threads.bulk_read(move || read(&state.archive, Reach::Bulk));
         self.unless_given_up(read).await
     }
 

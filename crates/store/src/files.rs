@@ -74,7 +74,7 @@ impl Files {
     /// Where new packs of this life go.
     pub fn home(&self, life: Life) -> &Path {
         match life {
-            Life::Changing => &self.directories[0],
+            Life::Changing | Life::Second => &self.directories[0],
             Life::Sealed | Life::Apart => &self.directories[self.directories.len() - 1],
         }
     }
@@ -148,7 +148,7 @@ impl Files {
     }
 
     pub fn create_pack(&self, id: PackId) -> io::Result<Arc<dyn File>> {
-        if id.life() != Life::Changing {
+        if id.life().is_sealed() {
             self.note_listed(0)?;
         }
         self.disk.create(&self.home(id.life()).join(id.file_name()))

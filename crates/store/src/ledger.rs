@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::io;
 
+use crate::StoreError;
 use crate::files::{Files, MANIFEST};
 use crate::manifest::Manifest;
 use crate::pack::PackId;
-use crate::{Life, StoreError};
 
 /// The manifest in force, and the files that wait to be removed.
 pub struct Ledger {
@@ -117,8 +117,7 @@ impl Ledger {
             // The change is made whatever becomes of this, and an erasure must not wait for room.
             let _ = files.copy_manifest(&next);
         }
-        let is_new =
-            |id: &PackId| id.life() != Life::Changing && !self.manifest.packs.contains_key(id);
+        let is_new = |id: &PackId| id.life().is_sealed() && !self.manifest.packs.contains_key(id);
         if next.packs.keys().any(is_new) {
             // The change is made whatever becomes of this, and the next note covers it too.
             let _ = files.note_listed(next.next_number);

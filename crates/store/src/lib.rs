@@ -47,10 +47,16 @@ pub enum Life {
     Sealed,
     /// The same, but never in a file with those, so that it outlasts the loss of one.
     Apart,
+    /// Like [`Self::Changing`], but never in a file with those, for the same reason.
+    Second,
 }
 
 impl Life {
-    const ALL: [Self; 3] = [Self::Sealed, Self::Apart, Self::Changing];
+    const ALL: [Self; 4] = [Self::Sealed, Self::Apart, Self::Changing, Self::Second];
+
+    fn is_sealed(self) -> bool {
+        matches!(self, Self::Sealed | Self::Apart)
+    }
 }
 
 /// Changes that become durable together or not at all. Removals apply before `puts`.

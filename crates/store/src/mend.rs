@@ -11,7 +11,7 @@ use std::sync::Arc;
 use guildhall_host::Disk;
 
 use crate::files::{Files, MANIFEST, if_found};
-use crate::{Life, PackStore, StoreError};
+use crate::{PackStore, StoreError};
 
 const POLYNOMIAL: u32 = 0xedb8_8320;
 const DRAFT: &str = "mended.draft";
@@ -53,7 +53,7 @@ impl PackStore {
         let mut manifest = files.read_manifest()?.unwrap_or_default();
         files.check_sealed_directory(&manifest)?;
         let (mut lost, mut has_any) = (Vec::new(), false);
-        for (&id, listing) in manifest.packs.iter().filter(|(id, _)| id.life() != Life::Changing) {
+        for (&id, listing) in manifest.packs.iter().filter(|(id, _)| id.life().is_sealed()) {
             match files.read_table(id, listing.shape) {
                 Err(StoreError::Damaged(_)) => lost.push(id),
                 table => has_any = table.map(|_| true)?,

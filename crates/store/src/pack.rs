@@ -22,7 +22,8 @@ pub struct PackId(u64);
 
 impl PackId {
     pub fn new(number: u64, life: Life) -> Self {
-        Self(u64::from(life == Life::Apart) << 63 | number << 1 | u64::from(life != Life::Changing))
+        let is_apart = matches!(life, Life::Apart | Life::Second);
+        Self(u64::from(is_apart) << 63 | number << 1 | u64::from(life.is_sealed()))
     }
 
     pub fn number(self) -> u64 {
@@ -31,7 +32,8 @@ impl PackId {
 
     pub fn life(self) -> Life {
         match (self.0 >> 63, self.0 & 1) {
-            (1, _) => Life::Apart,
+            (1, 1) => Life::Apart,
+            (1, _) => Life::Second,
             (_, 1) => Life::Sealed,
             _ => Life::Changing,
         }
@@ -42,6 +44,7 @@ impl PackId {
             Life::Changing => "changing",
             Life::Sealed => "sealed",
             Life::Apart => "apart",
+            Life::Second => "second",
         };
         format!("{:012}-{life}.pack", self.number())
     }

@@ -1,6 +1,7 @@
 //! The store's operations, and the locks between them.
 
 mod backup;
+mod lost_packs;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
@@ -340,7 +341,7 @@ fn load_index(
 }
 
 /// The last put of each key, sorted by key and parted by life.
-fn sort_puts(puts: Vec<(Key, Life, Bytes)>) -> [(Life, Vec<(Key, Bytes)>); 3] {
+fn sort_puts(puts: Vec<(Key, Life, Bytes)>) -> [(Life, Vec<(Key, Bytes)>); 4] {
     let mut last = BTreeMap::new();
     for (key, life, value) in puts {
         last.insert(key, (life, value));

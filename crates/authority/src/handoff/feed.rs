@@ -125,7 +125,7 @@ impl Feed {
     }
 
     fn misdated(&self, group: &Group) -> Vec<Misdated> {
-        group.tenure.dating.misdated(&self.local.shard().misdated())
+        group.tenure.dating.misdated(self.local.shard().log.now(), &self.local.shard().misdated())
     }
 
     async fn send_dates(

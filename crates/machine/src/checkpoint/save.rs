@@ -80,10 +80,14 @@ pub fn save(
     orders::save(saver.output(), last.map(|last| &last.orders), &view.orders);
 
     let Saver { mut blocks, mut tables, retries, mut saved, .. } = saver;
+    // The history gives the retries back, if their first value is there to show that any are lost.
+    let (expiries, rows): (Vec<_>, Vec<_>) =
+        retries.puts.into_iter().partition(|it| it.0.index == 0);
+    tables.removals.extend(retries.removals);
+    tables.puts.extend(expiries);
     seconds::double(&mut tables);
     saved.to_erase.extend(saved.to_erase.clone().into_iter().map(seconds::second));
-    tables.removals.extend(retries.removals);
-    tables.puts.extend(retries.puts);
+    tables.puts.extend(rows);
     saved.state_bytes = tables.puts.iter().map(|(_, _, value)| value.len()).sum();
     blocks.batch.removals = tables.removals;
     blocks.batch.puts.extend(tables.puts);

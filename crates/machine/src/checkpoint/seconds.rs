@@ -1,22 +1,25 @@
-//! Each value of the state is stored twice. Nothing else could give it back on a last disk, and one
+//! Each value of the state is stored twice, in two files. Nothing else could give it back on a last disk, and one
 //! that is lost would take its whole group or log with it.
 
 use bytes::Bytes;
-use guildhall_store::{Batch, Key, Space, Store, StoreError};
+use guildhall_store::{Batch, Key, Life, Space, Store, StoreError};
 
 /// Where the values of `space` are stored again.
 pub fn second(space: Space) -> Space {
     space.map(|byte| byte ^ 0x55)
 }
 
-fn second_key(key: Key) -> Key {
+/// The other copy of either.
+pub fn second_key(key: Key) -> Key {
     Key { space: second(key.space), ..key }
 }
 
 /// Has `batch` do to the second copies what it does to the first.
 pub fn double(Batch { removals, puts }: &mut Batch) {
     removals.extend(removals.clone().into_iter().map(second));
-    puts.extend(puts.clone().into_iter().map(|(key, life, value)| (second_key(key), life, value)));
+    puts.extend(
+        puts.clone().into_iter().map(|(key, _, value)| (second_key(key), Life::Second, value)),
+    );
 }
 
 /// Either copy of a value. Before data format 5 there is only the first.

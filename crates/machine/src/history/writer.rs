@@ -68,7 +68,11 @@ impl BlockWriter<'_> {
 
     fn push(&mut self, key: Key, if_full: Life, block: &Block) {
         self.bytes += block.slots.0.len();
-        let life = if block.slots.count() == BLOCK_SLOTS { if_full } else { Life::Changing };
+        let life = match if_full {
+            _ if block.slots.count() == BLOCK_SLOTS => if_full,
+            Life::Apart => Life::Second,
+            _ => Life::Changing,
+        };
         self.batch.puts.push((key, life, encode(block).into_boxed_slice().into()));
     }
 

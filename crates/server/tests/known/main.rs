@@ -12,7 +12,6 @@ mod equal_draws;
 mod greedy_users;
 mod healed_splits;
 mod lagging_standbys;
-mod last_disks;
 mod leaving;
 mod lost_decisions;
 mod positions;

@@ -10,7 +10,7 @@ use guildhall_host::{Disk, File};
 use super::{Files, if_found};
 use crate::manifest::Manifest;
 use crate::pack::{self, Found, PackId, Place, Shape};
-use crate::{Key, Life, StoreError};
+use crate::{Key, StoreError};
 
 /// One of a pack's two files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -72,7 +72,7 @@ impl Files {
         if self.flaws.is_none() {
             return Ok(());
         }
-        let values_bytes = if id.life() == Life::Changing { shape.values_bytes } else { 0 };
+        let values_bytes = if id.life().is_sealed() { 0 } else { shape.values_bytes };
         let mut bytes = vec![0; (shape.table_bytes + values_bytes) as usize];
         pack.read_at(0, &mut bytes)?;
         self.remove_twin(id)?;
@@ -140,8 +140,7 @@ impl Files {
         if let Err(error) = self.read_table_of(id, Side::Twin, shape) {
             return error.is_damage().then_some(()).ok_or(error);
         }
-        if let Some(twin) = self.open_side(id, Side::Twin)?.filter(|_| id.life() == Life::Changing)
-        {
+        if let Some(twin) = self.open_side(id, Side::Twin)?.filter(|_| !id.life().is_sealed()) {
             for &(key, place) in entries {
                 if pack::read_value(&*twin, key, place)?.is_none() {
                     self.note_flaw(id, Side::Twin);

@@ -15,7 +15,7 @@ use super::{Limits, PackStore, load_index};
 use crate::files::{Files, MANIFEST, Side};
 use crate::ledger::Ledger;
 use crate::manifest::Manifest;
-use crate::{Key, Life, StoreError};
+use crate::{Key, StoreError};
 
 impl PackStore {
     /// Opens what can be read of a backup's store, and changes nothing. `copy` is what
@@ -34,7 +34,7 @@ impl PackStore {
         let mut readable = ledger.manifest().clone();
         let index = load_index(&files, ledger.manifest(), |id, error| {
             readable.packs.remove(&id);
-            lost.extend((id.life() == Life::Changing).then(|| id.file_name()));
+            lost.extend((!id.life().is_sealed()).then(|| id.file_name()));
             error.is_damage().then_some(()).ok_or(error)
         })?;
         ledger.replace(&files, readable)?;

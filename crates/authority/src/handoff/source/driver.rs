@@ -273,7 +273,11 @@ impl Driver {
     async fn send_dates(&self, target_lead_s: u32) -> Result<Done, Failure> {
         let waits = Vec::from_iter(self.group.waits(self.group.time(self.local.shard().log.now())));
         send_waits(&self.local, &self.courier, self.number, &waits).await?;
-        let mut misdated = self.group.tenure.dating.misdated(&self.local.shard().misdated());
+        let mut misdated = self
+            .group
+            .tenure
+            .dating
+            .misdated(self.local.shard().log.now(), &self.local.shard().misdated());
         misdated.extend((target_lead_s > 0).then(|| Misdated::everything(target_lead_s)));
         let (tenure, attempt) = (self.local.id.next(), self.number);
         let (own, mut ancestry) = (&self.group.tenure, self.group.final_ancestry());

@@ -101,7 +101,7 @@ impl Schedule {
         let lead_s = self.view.groups[&id.0].tenure.dating.lead_s(earliest);
         let overdue = |time: Time| {
             let overdue = time.saturating_add(retention_s).saturating_add(grace_s(retention_s));
-            overdue.saturating_sub(lead_s)
+            overdue.saturating_add_signed(-lead_s)
         };
         let at = oldest.time.map_or(earliest, overdue).max(earliest);
         let at = (oldest.position < stream.size()).then_some(at);

@@ -367,3 +367,33 @@ fn a_last_disk_opens_without_its_manifest() {
         assert_eq!(check_whole(&scene, scene.stream).await, said);
     });
 }
+
+#[test]
+fn a_last_disk_opens_without_either_kind_of_pack_of_its_state() {
+    for (kind, text_bytes) in
+        [("changing.pack", 10), ("changing.pack", 50_000), ("second.pack", 50_000)]
+    {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let banned = scene.member().await;
+            let ban = guildhall_protocol::Content::Ban { user: banned.id };
+            scene.owner.write(scene.stream, ban).await.unwrap();
+            let circle = scene.owner.create_circle("kept", Policy::Full).await.unwrap();
+            let text = "x".repeat(text_bytes);
+            scene.owner.send_text(circle, &text).await.unwrap();
+            scene.trim_log().await;
+            scene.first.crash_all();
+            let mut image = scene.first.back_up().remove(2);
+            image.files.retain(|path, _| !path.to_string_lossy().ends_with(kind));
+            scene.first.node(2).disk().restore(&image);
+            assert!(!salvage(&scene.first, 2).unwrap().is_empty());
+            assert!(salvage(&scene.first, 2).unwrap().is_empty());
+            go_on_from(&scene.first, 2).await;
+            scene.say("the group goes on").await;
+            assert!(banned.group.send_text(scene.stream, "back").await.is_err());
+            // A long text is stored once, as a block, and a short one with the state.
+            let is_kept = texts(&history(&scene.owner, circle).await).contains(&text);
+            assert_eq!(is_kept, (kind, text_bytes) != ("changing.pack", 50_000));
+        });
+    }
+}

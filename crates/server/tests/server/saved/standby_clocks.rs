@@ -1,7 +1,7 @@
 //! A standby whose clocks differ from its source's.
 
 use guildhall_client::View;
-use guildhall_protocol::{Refusal, Setting};
+use guildhall_protocol::{Policy, Refusal, Setting};
 
 use super::standbys::Guarded;
 use crate::harness::*;
@@ -174,5 +174,42 @@ fn the_lag_counts_a_stop_during_which_the_standbys_clocks_were_set_back() {
         boot_with_clocks(&standby, -300).await;
         let lag = scene.owner.standby().await.unwrap().unwrap().lag.unwrap();
         assert!(lag >= seconds(300), "the lag is too short");
+    });
+}
+
+#[test]
+fn a_rescue_at_a_standby_that_is_ahead_ends_no_invite() {
+    run(async {
+        let (scene, standby) = scene_with_standby_of(256).await;
+        let home = scene.home("home").await;
+        scene.join(&scene.resident(&home).await).await;
+        standby.each(|node| node.set_clock_offset(540));
+        let link = scene.owner.invite(&[scene.stream], seconds(300), None).await.unwrap();
+        sleep(seconds(15)).await;
+        scene.first.crash_all();
+        scene.owner.rescue(None).await.unwrap();
+        let joined = scene.user().group.join(&link, &View::default()).await.map(drop);
+        assert!(joined != Err(Refusal::InviteInvalid.into()), "the invite has ended");
+        joined.unwrap();
+    });
+}
+
+#[test]
+fn a_group_that_gains_on_its_log_purges_nothing_early_after_a_handoff() {
+    run(async {
+        let it = with_standby_ahead(540).await;
+        let scene = &it.scene;
+        scene.owner.set(scene.stream, Setting::RetentionS(Some(3600))).await.unwrap();
+        scene.say("fresh").await;
+        let sent = Instant::now();
+        sleep(seconds(1)).await;
+        scene.first.crash_all();
+        it.rescue().await;
+        sleep(seconds(3000)).await;
+        let _third = scene.hand_off("third").await;
+        sleep(seconds(3595) - sent.elapsed()).await;
+        assert!(has_fresh(scene).await);
+        sleep(seconds(130)).await;
+        assert!(!has_fresh(scene).await);
     });
 }

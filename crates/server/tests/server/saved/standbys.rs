@@ -639,16 +639,33 @@ fn a_rescue_goes_on_when_its_owner_hangs_up() {
 }
 
 #[test]
-#[should_panic(expected = "K470: an emptied circle's name outlived its erasure")]
 fn an_emptied_circles_name_goes_on_time_while_the_standby_is_away() {
     run(async {
         let it = Guarded::new().await;
         let brief = it.member.group.create_circle("brief circle", Policy::Full).await.unwrap();
+        for topic in ["old topic", "last topic"] {
+            it.member
+                .group
+                .set(brief, guildhall_protocol::Setting::Topic(topic.into()))
+                .await
+                .unwrap();
+        }
+        it.member.group.send_text(brief, "said").await.unwrap();
         sleep(seconds(1)).await;
         it.standby.crash_all();
         it.member.group.leave(brief).await.unwrap();
         sleep(seconds(900)).await;
-        let is_erased = it.scene.first.files_with(b"brief circle").is_empty();
-        assert!(is_erased, "K470: an emptied circle's name outlived its erasure");
+        let has_any = |site: &Site| {
+            ["brief circle", "old topic", "last topic"]
+                .iter()
+                .any(|text| !site.files_with(text.as_bytes()).is_empty())
+        };
+        assert!(!has_any(&it.scene.first), "an emptied circle's name outlived its erasure");
+        let third = it.scene.hand_off("third").await;
+        third.crash_all();
+        third.start_all().await;
+        it.standby.start_all().await;
+        sleep(seconds(300)).await;
+        assert!(it.lag_s().await.unwrap() < 15 && !has_any(&it.standby));
     });
 }
