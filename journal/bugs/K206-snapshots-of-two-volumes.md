@@ -21,3 +21,15 @@ sealed one first could not restore a server. With the data first, a pair fails i
 With the pause, 20 of 20 pairs restored, ten in each order, 2 s apart and under writes and retractions. No request failed meanwhile. Each snapshot was a `tar` of the directory: no volume manager was tried, nor `systemctl kill`.
 
 **Test.** The expected failure was `snapshots_of_the_data_and_the_sealed_volume_restore_if_taken_in_the_right_order` in `crates/server/tests/known/snapshots.rs`. It first checks that a pair of one moment opens.
+
+## A trial restore with a network
+
+**No fix exists.** A trial has the key, the config and the backup of a real restore, and is run by the same commands. A real one must announce itself, or its users and groups stay lost. So only something outside could tell them apart.
+
+| Sign | Why it fails |
+|---|---|
+| The real server still answers | It may be down or cut off during the trial. And at the same addresses, the trial reaches only itself. |
+| The operator says that it is a trial | That is the word that the manual asks for already, by leaving out the network. Whoever forgets one forgets the other. |
+| Silence until `reopen` | A trial that shows anything includes that step, and a home of one replica has none. |
+
+`backup --check` tries a backup with no key and no network.

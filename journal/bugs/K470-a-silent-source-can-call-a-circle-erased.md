@@ -18,7 +18,11 @@ A source that lies can send no cut for 5 minutes, which shows in the lag, and th
 
 So with erasure as it is promised, the lie and the truth are the same bytes. The same source could have left the circle out of the first copy.
 
-## What the fix left is open
+## What the fix left
 
-An emptied circle's name, topic and members stay while the standby is away. **No fix has been built, for lack of time.** The expected failure is `an_emptied_circles_name_goes_on_time_while_the_standby_is_away`.
-By reading, the name and topic can go if the fold takes a `Missing` in an empty circle, and `ExpireCircles` commits one that names their slots. The members' keys cannot go that way, since the standby checks their signed leaves.
+An emptied circle's name, topic and members stayed while the standby was away.
+
+**The name and topic: fixed.** The fold takes a `Missing` in an empty circle, which no client can read. `ExpireCircles` commits one that names the slots of its present and former names and topics. The test is `an_emptied_circles_name_goes_on_time_while_the_standby_is_away`, the former expected failure.
+
+**The members' keys: no fix exists** beside the promise that a liar cannot make a standby drop a circle. All that tells a true end from a false one is the members' own signatures on their goings, and those name their keys.
+A source that erases them after any bound sends from then on what a liar would send after the same silence. The standby must then believe both, or keep every text. The owner can end the wait at any time, by dismissing the standby.

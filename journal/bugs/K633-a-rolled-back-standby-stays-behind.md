@@ -23,7 +23,12 @@ By reading, that version would also have let a trial restore of the standby sign
 
 **Cost.** A standby's server commits a tick every 10 s, and calls each source every 3 s.
 
-**What remains.** Disks that go back by less than 13 s, or a source that has lost the ticks, as after a handoff to a third server. `status` then fails at both. And a source that lies can have a standby whose disks went back drop a circle that is in use.
-Both are **open**, with expected failures in `known/lagging_standbys.rs`. One fix would serve both: the source keeps the standby's signature for each circle that it has erased, and hands those on. That grows for good, and was not built, for lack of time.
-
 **Test.** `feeds::a_standby_whose_disks_went_back_past_a_circles_erasure_catches_up`, seen to fail.
+
+## With no ticks, and with a liar
+
+**Fixed.** The ticks missed disks that went back by under 13 s, and a source that had lost them, as after a handoff. And a standby that knew of its rollback dropped any circle that its source named.
+
+It now goes by [a roll that it has signed itself](../decisions/a-standbys-roll.md), and need not know that it went back. A copy that 0.5.0 left has no roll, so after a rollback to one the standby still takes its source's word once.
+
+**Tests.** The two former expected failures, in `returning_standbys`.

@@ -11,7 +11,11 @@ A short wrong boot no longer moves the source's time, and the standby is a witne
 
 **Cost.** One small request before a cut, at most once a second for a busy group and every 10 s for an idle one. A lag of 15 s or more is shown up to 7% too long.
 
-**What remains.** A standby whose replicas all stop while their clocks are set back cannot know how long they stood, and shows too little until the clocks are right. No reading that it has differs from a quick restart. That is **open**, with an expected failure in `known/wrong_clocks.rs`: a witness's clock could bound it, which was not built.
+**Clocks that are set back during a stop: fixed.** No reading of the standby's differs from a quick restart, so it needs another's clock. `Lag` now brings the owner's, since she is the one party who is sure to be there. A witness may be down, or there may be none.
+Unless the cut is under 20 s old and was taken while this process ran, the lag is at least her clock less the earlier of the two servers' dates for the cut. Using her clock always would show a working feed as behind by any difference of the clocks.
+The cost is that a stalled feed is shown too far behind, by as much as her clock is ahead of the slower server's. If her clock was set back too, nobody who takes part has seen the time pass.
+The test is `the_lag_counts_a_stop_during_which_the_standbys_clocks_were_set_back`, the former expected failure.
+
 A copy that 0.5.0 left goes by its date until its first new cut.
 
 **Tests.** In `standby_clocks`, each seen to fail: `the_lag_is_the_true_one_whichever_clocks_are_ahead` (0 s for 45), `the_lag_counts_the_time_that_a_cut_was_on_its_way` and `the_lag_counts_a_stop_of_the_standby_that_its_time_has_not_followed`.

@@ -13,6 +13,11 @@
 
 **Cost.** Messages are purged late by as long as the last cut was on its way.
 
-**What remains.** At a standby that is ahead, the group's time leaps forward, so invites end that much sooner. A group's time cannot be behind its log's. That is **open**, with an expected failure in `known/wrong_clocks.rs`. Nothing was built.
+**Invites: fixed.** At a standby that was ahead, the group's time leapt forward, and invites ended that much sooner. The group now goes on from its own time, and gains one second in 16 on its log, as one that is ahead loses. If the clocks are set right, the log loses the same, and the group's time is true.
+Messages age by the log's time meanwhile. A target or a new standby is told what was gained, so that it purges nothing early.
+
+**Cost.** While the clocks stay wrong, an invite ends up to a seventeenth of its life early. If it was the source that was behind, the group needs 16 times as long to reach the true time, and is refused a handoff until it is within a minute, as it was at its source.
+Never gaining would keep invites exact, but such a group could then never be handed off.
+The tests are `a_rescue_at_a_standby_that_is_ahead_ends_no_invite`, the former expected failure, and `a_group_that_gains_on_its_log_purges_nothing_early_after_a_handoff`.
 
 **Tests.** In `standby_clocks`, each seen to fail: `a_rescue_purges_on_time_whichever_clocks_are_ahead`, `a_rescue_purges_nothing_by_a_leap_of_the_standby_after_its_last_cut`, `a_rescue_purges_nothing_by_a_leap_that_the_source_made_during_the_feed` and `a_rescue_at_a_slow_standby_revives_no_invite`.

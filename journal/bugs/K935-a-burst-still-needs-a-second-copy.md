@@ -7,8 +7,16 @@ With no room for both it stays behind, and the first copy keeps purged text. Dis
 
 **Fixed: the purged text.** The source sends signed purges from where the first copy ends, when the standby has no room and every 10 s of a long pass. Each copy judges them by its own state. The test is `full_standbys::a_standby_with_no_room_for_a_second_copy_takes_purges_after_a_burst`, the former expected failure.
 
-**Open: it stays behind.** `status` fails at the source, and the lag shows it. The lead developer, a model, showed the same for memory: a standby of 512 MiB that was away during 14 renewals of a group with 10,000 circles never caught up. That case has no test. With a copy of 30 MB and a burst of 18, disks of 96 to 128 MiB stayed behind and 144 did not. The same writes over 18 s reached them all.
+**It stayed behind.** `status` fails at the source, and the lag shows it. The lead developer, a model, showed the same for memory: a standby of 512 MiB that was away during 14 renewals of a group with 10,000 circles never caught up. With a copy of 30 MB and a burst of 18, disks of 96 to 128 MiB stayed behind and 144 did not. The same writes over 18 s reached them all.
 
-Nothing was built for that, for lack of time. Cutting within a second needs the order between streams, which is not kept. A cut at any messages would be a state that the group never had. A backlog on disk would still be folded by one command.
+**Fixed for renewals, and for a burst in one stream.** The source cut only between seconds, since the order between streams is not kept. But a tenure never falls along the log either, so it now also cuts between two renewals. And where a second's commits are all in one stream, it cuts before any message. Neither then needs a second copy.
+The tests are in `returning_standbys`.
 
-The expected failure is in `known/lagging_standbys.rs`.
+**Still open: over 8 MiB in one second, in several streams.** That attempt does not reach it, as the expected failure in `known/lagging_standbys.rs` shows.
+
+| Way, on paper | Price |
+|---|---|
+| Cut at any messages | A rescue could keep an answer and lose its question, a state that the group never had |
+| Drop the first copy to make room | Nothing could be rescued meanwhile, and a liar could bring that about |
+| Store each commit's place in the group's order | A change of the blocks' format, which must not reach readers, since it counts hidden commits |
+| Cap a group's bytes in each second | Three replicas propose, so the cap must be the machine's, which has no outcome for "a moment later" |

@@ -74,12 +74,12 @@ A reading of 0.5.0's journal and manual, by a model, listed each fault that they
 | K432 | A stolen key and a loss | Fixed where a home answers. Open otherwise. |
 | K758 | Eight keys of a former member | Fixed |
 | K67, K124, K160 | Two clocks that start ahead | Fixed for two minutes, or with a witness. Open otherwise. |
-| K633 | A rolled-back standby | Fixed if its source has its ticks. Open otherwise. |
+| K633 | A rolled-back standby | Fixed |
 | K66 | A home mutes a tail | Open, with a design on paper |
 | K66 | A home reorders `submit` | Fixed |
 | K28 | A disputed circle | Open, with a design on paper |
 | K87, K49 | A stopped copy keeps purged text | Fixed for most messages. Open for names. |
-| K470, K442 | An emptied circle, with a standby away | Open, with a design on paper |
+| K470, K442 | An emptied circle, with a standby away | Fixed for its name and topic. Argued impossible for its members. |
 | K1, K205 | A trial's disk at an upgrade | Argued impossible: both stories leave the same files |
 | K325 | One byte in a backup | Fixed |
 | K114, K321 | An operator's mistaken word | Argued impossible: empty disks name no witness, and old files have no ticks. The rest is K6. |
@@ -87,7 +87,7 @@ A reading of 0.5.0's journal and manual, by a model, listed each fault that they
 | K69 | The page's own host | Impossible |
 | K64 | Forgotten heads | Fixed |
 | K521 | Snapshots of a volume | Argued impossible for the room, and if the snapshot has every volume |
-| K206, K146 | Two volumes, and a trial restore | Open, not tried. No test. |
+| K206, K146 | Two volumes, and a trial restore | Two moments are no offered backup. Argued impossible for the trial. |
 | K522, K523 | Under 512 MiB, and HTTP/1.1 | Open, not reached |
 | K42, K63 | Names and floors of 0.4.0 | Impossible within the old hashes. A new start was not tried. |
 | K28 | Two pasts | Impossible |

@@ -1,7 +1,7 @@
 //! A standby whose clocks differ from its source's.
 
 use guildhall_client::View;
-use guildhall_protocol::{Policy, Refusal, Setting};
+use guildhall_protocol::{Refusal, Setting};
 
 use super::standbys::Guarded;
 use crate::harness::*;
