@@ -117,6 +117,8 @@ pub struct StreamModel<'a> {
     pub breaches: Vec<(u64, Breach)>,
     /// With no final history, a purge that got no receipt may have covered anything.
     pub has_unknown_purges: bool,
+    /// The first slot from after the circle's time was up. Its authority may then purge all texts.
+    pub spent_at: Option<u64>,
     members: FxHashMap<UserNumber, Membership>,
     values: Vec<(u64, Values)>,
     closings: Vec<(UserNumber, u64)>,
@@ -151,6 +153,7 @@ impl<'a> StreamModel<'a> {
             slots,
             breaches,
             has_unknown_purges,
+            spent_at: None,
             members,
             values,
             closings: Vec::new(),
@@ -185,11 +188,13 @@ impl<'a> StreamModel<'a> {
                 }
                 _ => {}
             }
+            let is_spent = position > 0
+                && state.is_empty()
+                && state.settings.closed.is_none_or(|(_, at)| at + EMPTY_S < slot.time);
+            self.spent_at = self.spent_at.or(is_spent.then_some(position));
             match slot.fact {
                 Fact::Message => {}
                 Fact::Expire { before } => {
-                    let is_spent = state.is_empty()
-                        && state.settings.closed.is_none_or(|(_, at)| at + EMPTY_S < slot.time);
                     let kept_s = if is_spent { Some(0) } else { state.settings.retention_s };
                     let newest = before.checked_sub(1).and_then(|newest| self.slot(newest));
                     let age_s = newest.map_or(u32::MAX, |old| slot.time.saturating_sub(old.time));

@@ -122,7 +122,9 @@ impl Judge<'_> {
             // The fold has looked at each for a repeat.
             self.verdict.tallies.entry(Rule::Once).or_default().checked += slots.len() as u64;
             for (position, slot) in (model.starting.length..).zip(slots) {
-                if is_traffic(&slot.fact) && !evidence.record.is_partial {
+                let is_erasure = matches!(slot.fact, Fact::Purge(_))
+                    && model.spent_at.is_some_and(|at| at <= position);
+                if is_traffic(&slot.fact) && !is_erasure && !evidence.record.is_partial {
                     let problem = format_args!("nobody sent slot {position} of stream {stream}");
                     self.check(Rule::Fold, sent.contains(&slot.entry), subject, problem);
                 }
