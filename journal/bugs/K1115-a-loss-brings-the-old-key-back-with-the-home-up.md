@@ -1,9 +1,13 @@
 # K1115: a loss brings the old key back with the home up
 
-**Open. No fix was tried, for lack of time.** Found by the tester of replaced keys, a model. After a declared loss the replaced key writes again, although the home answers. Either the home is the group's authority, or the user has closed their account and opened another since the replacement.
+**Fixed for a new account. Open, with no fix possible, where the home is the group's only server.** Found by the tester of replaced keys, a model. After a declared loss the replaced key writes again, although the home answers. Either the home is the group's authority, or the user has closed their account and opened another since the replacement.
 
 **Cause,** by reading. A home that is the authority loses the certificate in the same restore. A new account's vault has the certificate, but a plain deposit names no groups to bring it to.
 
-**To try.** A deposit under a later key names its groups. Where the home is the authority, the certificate must outlive the restore somewhere else.
+**Fix.** In both libraries a deposit under a later key names its groups, so the home owes them the certificate. It costs 192 bytes for each, and shows the home those ids. The test is `a_new_account_brings_the_key_back_after_a_loss`.
+
+**Why the first story has no fix.** Take two worlds with the same backup. In one the user then replaces the key, and in the other not. The server is restored in both, so its disks are equal, and the phone sends the same bytes.
+In the second world it must be served, or every restore would lock out each member until they had typed their phrase. So it is served in the first. Only somebody who saw the certificate can tell the worlds apart, and in this story that is the laptop alone, which no server can call.
+Its first request to any group of that server now ends the old key in all of them. Another home, and a standby that had the commit, do bring the key. A witness keeps only ticks, and this story has none.
 
 **Expected failure,** of the first story: `a_loss_at_a_home_that_is_the_authority_brings_no_key_back` in `crates/guildhall/tests/cli/stolen_devices.rs`.

@@ -29,3 +29,14 @@ The tests are `a_replaced_key_joins_and_founds_nothing_at_a_server_that_has_hear
 | Let the true recovery key take the row back | Both recovery keys have the same proof, the first key's signature. Only a first key that commits to its recovery key differs, which needs a new stream format and helps no present user. |
 
 A thief who uses the stolen profile as it is appoints the true recovery key, so the user's next join takes the place back. Only one who makes up another keeps them out.
+
+## A second look
+
+A server now also learns from [a join](K1116-a-server-forgets-a-key-that-came-by-a-join.md), and brings the key to each of its groups that has the true recovery key. So a place that a thief has taken with the stolen profile ends when the user's new key reaches any group of that server.
+
+**Joining at a server that has heard nothing cannot be stopped.** The thief's request is, byte for byte, that of a user with no home who never replaced a key. The server knows no other to ask. A refusal by the relaying home was weighed again: a client goes around a home that refuses, as it must for one that lies.
+
+**The lock-out there cannot be undone for any present user.** A group has two recovery keys, each appointed by the same first key. Any rule that lets the later one take the row lets a thief take the user's rows in the same way.
+The true phrase does give the first key, but only through a hash, so showing that shows the phrase.
+
+**For new users it could be,** with a first key that commits to its recovery key. That needs signing with a raw scalar in both clients, new formats for phrases, key files and certificates, and a fold in which a row's recovery key can change. It was not built.

@@ -25,3 +25,13 @@ A silent home now delays a loss by up to 5 s. A rescue does not ask the source t
 **What stays open.** A member whose home is silent, is that source, or is newer than the copy gets the key in only later, as before.
 An order by a stolen first key is taken only if the copy knows no recovery key of the owner's, which takes a phrase that was added to a key of 0.4.0 or before, and no witness shows the record that names it.
 Going by a home's certificate there was weighed and not built: the thief can deposit one of their own, and would then keep the owner from rescuing the group.
+
+## A second look
+
+A home answered with its first 1,024 certificates, news or not, so strangers who named the group could crowd a member's out. The server now reads page after page. The test is `a_rescue_begins_with_a_key_that_its_home_lists_after_a_thousand_others`.
+A server that has the key from another group, or as the home, also commits it [before the old key's first request](K1116-a-server-forgets-a-key-that-came-by-a-join.md).
+
+**No fix is possible where nobody who knows can be heard:** the home is silent, or the copy does not name it. The copy is then the same as if the key had never been replaced. To refuse that key is to refuse each member whose home is down or absent, for good if it stays so.
+The expected failure is `a_rescue_brings_back_no_key_whose_replacement_only_the_lost_server_knew` in `crates/client/tests/client/keys.rs`.
+
+**Two windows could be closed, and were not.** A source that was given up, and is also the home, is not asked although it may live: asking would add 5 s to most rescues. And one command takes 1,024 keys that are news. In both cases the home submits the key once it hears of the new tenure.

@@ -6,6 +6,15 @@
 
 **Fix.** Only the client of a replacement names its home. Naming it whenever the roster has none lost, since that would undo `home clear`.
 
-`key replace` still names the replacing device's home, and now says so. A change of home takes no phrase, so nothing tells the user's own from a thief's, and a replacement must undo a thief's. The script's story `BY=replace` therefore still fails.
+At first `key replace` still named the replacing device's home. A change of home takes no phrase, so nothing tells the user's own from a thief's, and a replacement must undo a thief's. The script's story `BY=replace` therefore still failed.
 
 **Test.** `key_sync_on_another_device_undoes_no_change_of_home` in `crates/guildhall/tests/cli/stolen_devices.rs`.
+
+## `key replace` too
+
+Undoing a thief's change takes only that the new key clears the home. So a device that finds a home of which it did not know names none: a group that had the device's home keeps it, and any other is left without. The command says so, and advises `home change`.
+A device that was restored after the change was given its home with the phrase, and names it as before. Never naming a home lost, since every theft would then cost a further command.
+
+A page can call no other home, so it cannot tell which is the later, and may reach its groups only through its own. It still names that, and its replacement is in doubt. After `home clear` on another device no other home exists, and the command names its own and says so.
+
+The tests are `a_replacement_on_another_device_names_no_home_that_the_user_has_left`, and its like in `clients/typescript/test/recovery.test.ts`.

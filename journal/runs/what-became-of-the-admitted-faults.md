@@ -5,7 +5,7 @@ A reading of 0.5.0's journal and manual, by a model, listed each fault that they
 
 | Id | Fault | End |
 |---|---|---|
-| K430 | A stolen first key joins and founds | Fixed where a server has heard of the new key. Open elsewhere. |
+| K430 | A stolen first key joins and founds | Fixed where a server has heard of the new key, also by a join. Open elsewhere. |
 | K611 | Two losses from one rescue | Fixed |
 | K650 | Indexes for positions | Fixed in rows. Open in signed headers. |
 | K641 | A refill with damage of its own | Fixed |

@@ -205,8 +205,8 @@ impl Authority {
             PeerRequest::Carry { group, chain, parcel } => {
                 self.carry(caller, (group, chain), parcel).await?
             }
-            PeerRequest::Certificates { group, chain } => {
-                self.owed_certificates(caller, group, chain).await?
+            PeerRequest::Certificates { group, chain, after } => {
+                self.owed_certificates(caller, (group, chain), after).await?
             }
             PeerRequest::News { tenure, chain } => self.take_news(caller, tenure, chain).await?,
             PeerRequest::Dependents { tenure } => self.tenure(tenure).dependents(caller).await?,

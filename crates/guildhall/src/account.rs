@@ -96,6 +96,10 @@ impl Account {
         Ok(self.phrase.insert(phrase).clone())
     }
 
+    pub fn given_phrase(&self) -> Option<&Phrase> {
+        self.phrase.as_ref()
+    }
+
     /// Asks the user to add a recovery phrase or to save it, if they have not.
     pub fn prompt(&self) {
         self.keys().ok().and_then(|keys| keys.prompt()).inspect(|line| self.output.note(line));

@@ -17,7 +17,7 @@ pub struct SavedKeys {
     pub keyring: Keyring,
     /// The phrase, until the user has shown that they have it elsewhere.
     pub unsaved_phrase: Option<String>,
-    #[serde(default)]
+    #[serde(default = "Reach::unknown")]
     pub reach: Reach,
 }
 
@@ -39,6 +39,11 @@ pub struct Reach {
 }
 
 impl Reach {
+    /// That of a restored profile, or of one from a release that kept no former homes.
+    pub fn unknown() -> Self {
+        Self { may_lack_groups: true, ..Self::default() }
+    }
+
     pub fn add_former_homes(&mut self, homes: &[Hint]) {
         self.former_homes.retain(|old| homes.iter().all(|it| it.server != old.server));
         self.former_homes.extend_from_slice(homes);

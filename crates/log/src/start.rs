@@ -86,7 +86,9 @@ async fn pass_gate(replica: &Replica) -> bool {
                 replica.wal.renew();
                 has_renewed = true;
             }
-            Verdict::Serve | Verdict::Refill => break false,
+            Verdict::Serve => break false,
+            // Nobody can refill a lone replica, so whatever its copy lacks is lost.
+            Verdict::Refill => break replica.config.is_alone() && replica.wal.progress().is_copy,
             // Asked twice, because one answer may be from before a refill and one from after.
             Verdict::Hold(replicas) if verdict == last && rename(replica, from).await => {
                 let log = replica.config.number;

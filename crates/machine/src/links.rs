@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use guildhall_protocol::{Addressed, Content, PublicKey, Refusal, Tag, Time, hash};
 
+use crate::ties::Link;
 use crate::{Group, Refused, Write, Written};
 
 /// A join by a live invite of limited uses.
@@ -45,7 +46,7 @@ impl Group {
 
     fn uncounted_join(&self, sent: &Addressed, time: Time) -> Option<LimitedJoin> {
         let join = self.limited_join(sent, time).filter(|join| join.is_member || join.is_banned);
-        join.filter(|_| self.link_of(sent).is_none())
+        join.filter(|_| !self.is_tied(sent))
     }
 
     /// Whether these could add a refusal that lasts as long as an invite.
@@ -56,11 +57,10 @@ impl Group {
     /// Whether this is a newcomer's join by an invite whose last uses were spent in other streams.
     pub(crate) fn is_spent(&self, sent: &Addressed, time: Time) -> bool {
         self.limited_join(sent, time).is_some_and(|join| {
+            let is_shut = |link: Link| link.is_shut_to(sent.entry.author, self);
             !join.is_member
-                && match self.link_of(sent) {
-                    Some(link) => link.is_shut_to(sent.entry.author, self),
-                    None => self.tenure.refusals.count(&join.row.account) >= join.uses,
-                }
+                && (self.tenure.refusals.count(&join.row.account) >= join.uses
+                    || self.link_of(sent).is_some_and(is_shut))
         })
     }
 }

@@ -92,7 +92,8 @@ pub struct Vault {
     pub residence: Option<Signature>,
 }
 
-/// A [`Vault`] as it is encoded. With no gap and no residence it has the bytes of format 4.
+/// A [`Vault`] as it is encoded. The bytes of format 4 mean [`Gap::Unlisted`], since its release marked
+/// no vault that was restored, full or left for another home.
 #[derive(Serialize, Deserialize)]
 struct Packed {
     user: PublicKey,
@@ -104,18 +105,20 @@ struct Packed {
     end: Ending<SealedMarkers, (Option<Gap>, Option<Signature>)>,
 }
 
+const OF_FORMAT_4: (Option<Gap>, Option<Signature>) = (Some(Gap::Unlisted), None);
+
 extended!(Vault);
 
 impl Vault {
     fn unpacked(Packed { user, certificate, notes, groups, end }: Packed) -> Self {
         let (markers, added) = end.split();
-        let (gap, residence) = added.unwrap_or_default();
+        let (gap, residence) = added.unwrap_or(OF_FORMAT_4);
         Self { user, certificate, notes, groups, markers, gap, residence }
     }
 
     fn packed(&self) -> Packed {
         let Self { user, certificate, notes, groups, markers, gap, residence } = self.clone();
-        let added = Some((gap, residence)).filter(|it| *it != (None, None));
+        let added = Some((gap, residence)).filter(|it| *it != OF_FORMAT_4);
         Packed { user, certificate, notes, groups, end: Ending::new(markers, added) }
     }
 

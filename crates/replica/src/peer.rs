@@ -90,7 +90,7 @@ pub enum PeerRequest {
     /// By a handoff's source, to a home: bring this to the server that `chain` ends with.
     Carry { group: GroupId, chain: ChainPart, parcel: guildhall_protocol::Parcel },
     /// By the server whose loss ends `chain`, to a home: which certificates do you owe the group?
-    Certificates { group: GroupId, chain: ChainPart },
+    Certificates { group: GroupId, chain: ChainPart, after: Option<PublicKey> },
     /// By a handoff's source, before it releases a group with many streams: some seals' signatures.
     Deposit { tenure: TenureId, attempt: u64, number: u32, deposit: guildhall_protocol::Parcel },
 }

@@ -47,12 +47,13 @@ export const Vault = reshaped(
   ({ end: [markers, added], ...rest }) => ({
     ...rest,
     markers,
-    gap: added?.[0] ?? null,
+    // Format 4 had no gap, and its release marked no vault that was restored, full or left for another home.
+    gap: added ? added[0] : ({ kind: "Unlisted" } as const),
     residence: added?.[1] ?? null,
   }),
   ({ markers, gap, residence, ...rest }) => ({
     ...rest,
-    end: [markers, gap || residence ? ([gap, residence] as const) : undefined] as const,
+    end: [markers, gap?.kind !== "Unlisted" || residence ? ([gap, residence] as const) : undefined] as const,
   }),
 );
 export type Vault = Infer<typeof Vault>;

@@ -228,6 +228,52 @@ fn a_rescue_begins_with_the_keys_that_homes_have() {
     });
 }
 
+#[test]
+fn a_rescue_begins_with_a_key_that_its_home_lists_after_a_thousand_others() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let group = world.victim(eve()).await;
+        world.owner.set_standby(Some(&world.second)).await.unwrap();
+        let others = (2u128..).map(|seed| Keyring::generate(seed.to_le_bytes()));
+        let (others, environment) =
+            (others.filter(|it| it.user() < eve().user()), world.environment());
+        for (place, keys) in others.take(1024).enumerate() {
+            let other =
+                Client::new(keys.replacement(0).unwrap(), environment.clone(), world.at_home());
+            other.register(&place.to_string()).await.unwrap();
+            other.deposit("", &[other.group(group.id(), &[])]).await.unwrap();
+        }
+        sleep(Duration::from_secs(30)).await;
+        world.each_replica(&world.first, Node::kill);
+        assert_eq!(replace(&group).await.1.home, None);
+        world.owner.rescue(Some(&world.second)).await.unwrap();
+        world.each_replica(&world.home, Node::kill);
+        let stolen =
+            world.under(eve()).client().group(group.id(), std::slice::from_ref(&world.second));
+        assert_eq!(stolen.snapshot().await.err(), wrong_key(1), "K432: the old key is back");
+    });
+}
+
+#[test]
+#[should_panic(expected = "K432: the old key is back")]
+fn a_rescue_brings_back_no_key_whose_replacement_only_the_lost_server_knew() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let group = world.victim(eve()).await;
+        world.owner.set_standby(Some(&world.second)).await.unwrap();
+        sleep(Duration::from_secs(30)).await;
+        world.each_replica(&world.second, Node::kill);
+        let homeless = world.under(eve());
+        assert_eq!(replace(&homeless).await.1.groups, []);
+        world.each_replica(&world.first, Node::kill);
+        start(&world.world, "second", 3).await;
+        world.owner.rescue(Some(&world.second)).await.unwrap();
+        let stolen =
+            world.under(eve()).client().group(group.id(), std::slice::from_ref(&world.second));
+        assert!(stolen.snapshot().await.is_err(), "K432: the old key is back");
+    });
+}
+
 fn made_up(client: &Client, count: usize) -> Vec<Group> {
     let group = |number: usize| {
         let mut id = GroupId::ZERO;

@@ -9,7 +9,7 @@ use guildhall_protocol::verify::VerifiedSnapshot;
 use guildhall_protocol::{Blocked, GroupId, Hint, Problem, Time};
 use serde_json::json;
 
-use super::keys::KeyCommand;
+use super::keys::{KeyCommand, find_others_groups};
 use super::{saved, values};
 use crate::account::Account;
 use crate::failure::{Failure, Kind, Outcome};
@@ -54,7 +54,7 @@ pub enum IdentityCommand {
 pub enum HomeCommand {
     /// Print your home and handle
     Show,
-    /// Register at another server, and name it as your home in each of your groups
+    /// Register at another server, and name it as your home in this profile's groups, or with --phrase in all
     Change {
         /// The new home, as KEY@HOST:PORT,...
         server: Hint,
@@ -86,6 +86,7 @@ impl IdentityCommand {
             Self::Unregister => {
                 account.hold_home(Hold::Change)?;
                 let home = account.store.home()?.ok_or(Error::NoHome)?;
+                find_others_groups(account).await?;
                 account.client(None)?.unregister(&home.handle).await?;
                 // The vault has gone too, and may have been the only list of another device's groups.
                 if account.store.has_recovery_key()? {
@@ -134,6 +135,7 @@ fn describe_home(home: Option<Home>) -> (serde_json::Value, String) {
 
 /// Moves to `home`. Repeating it finishes a move that some group missed.
 async fn settle(account: &mut Account, home: Option<Home>, token: Option<String>) -> Outcome {
+    let found = find_others_groups(account).await;
     let client = account.client_at(home.clone(), None)?;
     if let Some(home) = &home {
         // An account that the home has lost may have listed other devices' groups.
@@ -168,7 +170,7 @@ async fn settle(account: &mut Account, home: Option<Home>, token: Option<String>
     let mut groups =
         BTreeMap::from_iter(account.joins().groups()?.into_iter().map(|id| (id, None)));
     groups.extend(account.groups()?.into_iter().map(|(id, name)| (id, Some(name))));
-    let mut missed = None;
+    let mut missed = found.err();
     for (id, failure) in tell_groups(account, &client, groups.keys().copied(), former).await {
         let cause = &failure.cause;
         match &groups[&id] {

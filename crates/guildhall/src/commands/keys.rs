@@ -121,8 +121,7 @@ fn keep(account: &Account, keyring: &Keyring) -> Outcome {
         _ => Ok(keyring.clone()),
     };
     let kept = |old: Option<SavedKeys>| {
-        let fresh = Reach { may_lack_groups: true, ..Reach::default() };
-        let reach = old.as_ref().map_or(fresh, |it| it.reach.clone());
+        let reach = old.as_ref().map_or_else(Reach::unknown, |it| it.reach.clone());
         Ok(SavedKeys { keyring: later(old)?, unsaved_phrase: None, reach })
     };
     account.store.update_keys(kept).map(drop)
@@ -149,6 +148,22 @@ async fn restore(account: &mut Account, home: Option<Hint>) -> Outcome<String> {
         })?;
     }
     find(account, groups).await.map(|()| format!("Restored {}", client.user()))
+}
+
+/// With `--phrase`, saves the groups that only the user's other devices had.
+pub async fn find_others_groups(account: &mut Account) -> Outcome {
+    let Some(phrase) = account.given_phrase() else { return Ok(()) };
+    match Client::recover(phrase, environment(), account.client(None)?.options().clone()).await {
+        Ok(Recovered { mut groups, .. }) => {
+            let (saved, forgotten) = (account.store.groups()?, account.keys()?.reach.forgotten);
+            groups.retain(|it| {
+                !forgotten.contains(&it.id()) && saved.iter().all(|(id, _)| *id != it.id())
+            });
+            find(account, groups).await.and(account.save())
+        }
+        Err(Error::Keys(KeyError::NoAccount | KeyError::NeedsHome)) => Ok(()),
+        Err(error) => Err(error.into()),
+    }
 }
 
 /// Saves those of `groups` that the user is in, with their names.

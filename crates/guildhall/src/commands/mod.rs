@@ -76,7 +76,7 @@ pub struct Arguments {
     /// Call a group's authority directly, not through your home
     #[arg(long, global = true, help_heading = "Common options")]
     direct: bool,
-    /// Read your recovery phrase from standard input, for what only an owner may do
+    /// Read your recovery phrase from standard input, for an owner's orders or a change of home
     #[arg(long, global = true, help_heading = "Common options")]
     phrase: bool,
     /// Ask each of a group's hints whether it has moved, and take no vouch of theirs

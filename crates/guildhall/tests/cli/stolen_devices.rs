@@ -191,6 +191,22 @@ fn a_replaced_key_joins_and_founds_nothing_at_a_server_that_has_heard_of_it() {
 }
 
 #[test]
+fn a_change_of_home_with_the_phrase_reaches_a_group_that_only_another_device_has() {
+    let bob = Bob::new();
+    let (phone, next) = (bob.laptop.copied(&bob.world, "phone"), bob.world.server("den", 1));
+    phone.ok(&format!("join {}", bob.link));
+    let former = bob.home_in_roster();
+    for (line, name) in [&format!("home change {}", next.hint), "home clear", "unregister"]
+        .into_iter()
+        .zip(["a", "b", "c"])
+    {
+        phone.ok(&format!("home change {}", bob.home.hint));
+        bob.laptop.copied(&bob.world, name).with(&bob.phrase, &format!("--phrase {line}"), 0);
+        assert!(bob.home_in_roster() != former, "K1010: {line}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "K1010: the group still names the former home")]
 fn a_change_of_home_reaches_a_group_that_only_another_device_has() {
     let bob = Bob::new();
@@ -386,4 +402,24 @@ fn a_new_account_brings_the_key_back_after_a_loss() {
     start(&mut bob.server);
     bob.ada.ok(&format!("server reopen {config} --anyway"));
     assert!(is_shut_out(&thief), "K1115: the old key is back");
+}
+
+#[test]
+fn a_home_of_one_on_a_copy_of_its_files_takes_no_list_for_whole() {
+    let mut bob = Bob::new();
+    let phone = bob.laptop.copied(&bob.world, "phone");
+    let (files, copy) = (bob.home.config.directory(0), bob.world.path().join("copy"));
+    stop_all(&mut bob.home, Signal::TERM);
+    copy_tree(&files, &copy);
+    start(&mut bob.home);
+    phone.ok(&format!("join {}", bob.link));
+    stop_all(&mut bob.home, Signal::TERM);
+    std::fs::remove_dir_all(&files).unwrap();
+    std::fs::rename(copy, files).unwrap();
+    start(&mut bob.home);
+    assert!(!bob.is_misled(&bob.laptop, &phone), "K1212: the stolen phone still writes");
+    bob.laptop.with(&bob.phrase, "key replace --all-listed", 0);
+    stop_all(&mut bob.home, Signal::KILL);
+    start(&mut bob.home);
+    bob.laptop.with(&bob.phrase, "key replace", 0);
 }

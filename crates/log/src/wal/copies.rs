@@ -16,7 +16,9 @@ impl Files {
         self.tally = own.first().copied();
         self.copy_sign = match index.original {
             // It has no fellow's word, so it goes on as a copy does beside two empty disks.
-            _ if index.owner.replicas == 1 => Some("the server had one replica, and is growing"),
+            _ if index.owner.replicas < self.owner.replicas => {
+                Some("the server had one replica, and is growing")
+            }
             Original::Is { index, last_segment } => {
                 let found = self.segments.last().map(|last| last.file.id()).transpose()?;
                 let mut ids = [(index, file.id()?)].into_iter().chain(last_segment.zip(found));

@@ -117,10 +117,7 @@ impl Files {
         }
         let path = self.directory.clone();
         let unreadable = |source| OpenError::Unreadable { path, source };
-        // A log that is alone has no other way to be restored.
-        if self.owner.replicas > 1 {
-            self.examine(&index).map_err(unreadable)?;
-        }
+        self.examine(&index).map_err(unreadable)?;
         #[cfg(feature = "planted")]
         if self.is_dropped_at_hole()? {
             return Ok(Slots::new(None));

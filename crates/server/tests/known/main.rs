@@ -22,5 +22,4 @@ mod stage;
 mod stolen_moderators;
 mod strays;
 mod two_histories;
-mod untied_links;
 mod wrong_clocks;

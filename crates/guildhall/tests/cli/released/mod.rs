@@ -372,6 +372,11 @@ fn a_replaced_key_its_vault_and_a_block_stand() {
     );
     phone.ok(&show);
     first.fails(&show, Kind::Refused, "replaced");
+    // That release marked no vault that was restored, full or left behind.
+    let (code, _, errors) = phone.run("key replace", &phrase);
+    assert!(code != 0 && errors.contains("may not be whole"), "K1211: {errors}");
+    let vouched = phone.run("key replace --all-listed", &phrase);
+    assert_eq!(vouched.0, 0, "{vouched:?}");
     assert!(
         phone.ok(&format!("admin account list --marked {}", config(ember))).contains("BLOCKED")
     );

@@ -79,6 +79,45 @@ fn a_tied_invites_salt_looks_like_any_other() {
     });
 }
 
+/// As after `lost --repeat --only`.
+#[test]
+fn a_link_has_one_count_in_whatever_order_its_invites_land() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let streams = [scene.stream, scene.circle(&[]).await];
+        let terms = InviteTerms { expires: scene.wire(None).now() + 3600, uses: Some(1) };
+        for (early, is_used_between) in [(1, false), (1, true), (0, true)] {
+            let keys = [0, 1].map(|it| key_of(&format!("{it} {early} {is_used_between}")));
+            let users = [scene.user(), scene.member().await];
+            let publish = async |at: usize| {
+                let invite = Content::Invite { key: keys[at].public(), terms };
+                let mut sent = scene.owner.sign(streams[at], invite).await.unwrap();
+                if at > 0 {
+                    let entry = sent.entry.tied_to(&keys[0].public());
+                    sent.entry = entry.signed(&key_of("owner"), scene.owner.id(), streams[at]);
+                }
+                scene.owner.commit(sent).await.unwrap();
+            };
+            let join = async |at: usize| {
+                let link = scene.owner.link(vec![(streams[at], keys[at].clone())]).await.unwrap();
+                users[at]
+                    .group
+                    .join(&link, &View::default())
+                    .await
+                    .is_ok_and(|it| it.snapshot().streams().len() > at)
+            };
+            publish(early).await;
+            assert!(!is_used_between || join(early).await);
+            publish(1 - early).await;
+            assert!(is_used_between || join(early).await);
+            assert!(
+                !join(1 - early).await,
+                "K1119: one use has admitted two, {early} {is_used_between}"
+            );
+        }
+    });
+}
+
 #[test]
 fn a_popular_link_is_no_flood_and_its_count_goes_when_it_is_revoked() {
     run(async {
