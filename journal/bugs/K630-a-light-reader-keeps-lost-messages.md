@@ -36,3 +36,4 @@ Their saved state is the same as in step 2 above, where the event is needed. The
 **Costs,** not timed. Up to one more update of the store for each save, and in TypeScript one for each snapshot. A session whose store fails now fails too. The page keeps no commits, and reads on by the view's `outlastsStore`.
 
 **Tests.** `whole/empty_losses.rs` and `empty-losses.test.ts`, both seen to fail, and one in the page's `losses.test.ts`. TypeScript's test of a rescue expected the needless event, and now expects none.
+The page at first raised its notice again after a quick reload, since `Lost` comes until the cursors are saved. An older test caught that.

@@ -174,8 +174,10 @@ export class Hall {
         break;
       }
       case "Lost": {
-        const copied = lastCopied(group.chain);
-        if (copied !== null) this.notices.show("handoff", describeLoss(copied));
+        const [copied, { lastTenure }] = [lastCopied(group.chain), this.kept];
+        // The event comes again until the cursors are saved.
+        const isTold = lastTenure && group.chain?.continues(lastTenure);
+        if (copied !== null && !isTold) this.notices.show("handoff", describeLoss(copied));
         break;
       }
     }

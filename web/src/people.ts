@@ -67,13 +67,20 @@ export class People {
   /** Takes new commits of the group-wide stream. A name that is purged must not stay on screen. */
   notePurges(commits: readonly Commit[]): void {
     if (commits.some(({ header, changesRoster }) => header.class === "Purge" && changesRoster)) this.refresh();
-    // A former member's name is in no roster.
-    else if (this.former.size > 0 && commits.some(({ entry }) => entry?.content.kind === "Purge")) this.refresh();
+    else if (commits.some(({ entry }) => entry?.content.kind === "Purge")) {
+      // A former member's name is in no roster, and anyone who is not current may have become one.
+      if (this.former.size > 0) this.current.clear();
+      this.wantShown();
+    }
   }
 
   /** Asks for every name on screen again. */
   refresh(): void {
     this.current.clear();
+    this.wantShown();
+  }
+
+  private wantShown(): void {
     for (const { dataset } of document.querySelectorAll<HTMLElement>("[data-key]")) this.want(dataset.key ?? "");
   }
 

@@ -77,6 +77,8 @@ export class KeptGroup {
   name: string | undefined;
   open: string;
   end: End;
+  /** The record of the tenure that governed at the last visit. */
+  readonly lastTenure: string | undefined;
   private state: "ready" | "pausing" | "owed" = "ready";
   private isKept = false;
 
@@ -87,6 +89,7 @@ export class KeptGroup {
     listed: StoredGroup | null,
   ) {
     [this.name, this.open, this.end] = [listed?.name, listed?.open ?? group.id, listed?.end ?? null];
+    this.lastTenure = group.chain?.current.record;
     const flush = () => this.state === "owed" && this.save();
     addEventListener("pagehide", flush);
     document.addEventListener("visibilitychange", flush);

@@ -22,6 +22,18 @@ test("names follow renames and purges, although joins are not shown", async (con
   assert.doesNotMatch(await page.locator("body").innerText(), /Rude/);
 });
 
+test("a name goes that is purged after its member was banned", async (context) => {
+  const [link, page] = [await cluster.found("Banished", "full"), await newcomer(context)];
+  await join(page, link);
+  await sees(page, "#check-tail.passed");
+  await cluster.as("lout", "join", link, "--as", "Lout");
+  const { position } = await cluster.as("lout", "send", "Banished", "hello");
+  await sees(page, ".message .who", "Lout");
+  await cluster.owner("ban", "Banished", "Lout");
+  await cluster.owner("purge", "Banished", `${position - 1}`);
+  await sees(page, ".message .who", "someone");
+});
+
 test("authors are named in a group too large to list, and after they have left, until that name is purged", async (context) => {
   const [link, transport] = [await cluster.found("Large", "full"), new PinnedTransport()];
   context.after(() => transport.close());
