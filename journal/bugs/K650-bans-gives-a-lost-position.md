@@ -26,3 +26,5 @@ Rust's `Group::member` gives positions in a bare `Member`. It first gave a `Plac
 
 **Tests.** `rows_have_the_positions_of_the_receipts`, `listings_give_the_positions_of_the_receipts` and `lost-stays.test.ts`.
 What is left is an expected failure in `known/positions.rs`.
+
+**Still open.** `Head` is what signatures cover, so a second type would have to replace it at some 60 places in Rust, and in TypeScript's stream state. That was not begun.

@@ -7,6 +7,7 @@ import { Ledger } from "../src/client/ledger.js";
 import { Losses } from "../src/client/losses.js";
 import { GroupReader } from "../src/client/reader.js";
 import type { Held } from "../src/client/receipts.js";
+import { WriteRecord } from "../src/client/record/record.js";
 import type { Requester } from "../src/client/requester.js";
 import type { GroupParts } from "../src/client/session.js";
 import { SpotChecks } from "../src/client/spot-check.js";
@@ -34,7 +35,12 @@ function authority(head: Held) {
     if (kind === "Read") throw new Refused("NoAccess");
     return { value: { answer: { statement, streams }, chain: { current: { number: head.tenure } } }, hangUp() {} };
   };
-  const requester = { ask, ledger: new Ledger(), losses: new Losses() } as unknown as Requester;
+  const requester = {
+    ask,
+    ledger: new Ledger(),
+    losses: new Losses(),
+    record: new WriteRecord(),
+  } as unknown as Requester;
   const reader = new GroupReader(requester);
   const parts = { requester, reader, user: { spotCheckAfterMs: 60_000 } } as unknown as GroupParts;
   const checks = new SpotChecks(parts, () => {});

@@ -170,8 +170,13 @@ impl GroupState {
         heads.merge(other.heads.into(), &base.heads.clone().into());
         self.heads = heads.store();
         let rewinds = self.rewinds.strip_prefix(&base.rewinds[..]).unwrap_or(&self.rewinds);
+        // The other has gone back for the same numbering, and may have read on since.
+        let mut shared = base.losses.rewinds_for(&self.losses);
+        shared.retain(|it| other.losses.numbering(it.0) == self.losses.numbering(it.0));
+        shared.iter().for_each(|&(stream, position)| base_cursors.rewind(stream, position));
+        let rewinds = rewinds.iter().filter(|it| !shared.contains(it));
         // The other's position in those streams may lie in the history that was given up.
-        for &(stream, position) in rewinds.iter().chain(&other.losses.rewinds_for(&self.losses)) {
+        for &(stream, position) in rewinds.chain(&other.losses.rewinds_for(&self.losses)) {
             other.cursors.rewind(stream, position);
         }
         self.cursors.merge(&base_cursors, &other.cursors);

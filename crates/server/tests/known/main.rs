@@ -15,6 +15,7 @@ mod lagging_standbys;
 mod leaving;
 mod lost_decisions;
 mod positions;
+mod purges;
 mod silent_standbys;
 mod slow_phones;
 #[allow(dead_code)]

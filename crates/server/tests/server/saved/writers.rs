@@ -1,7 +1,7 @@
 //! Random writes, retractions, removals and returns, with crashes, two processes on each store and
 //! repeated losses, against a list of what each user was told.
 
-use guildhall_client::{Error, Group, Options, Status, Text, View};
+use guildhall_client::{Error, Group, Options, Status, Text, Unretractable, View};
 use guildhall_protocol::{Content, PublicKey, Refusal};
 use guildhall_testhost::{Image, World};
 
@@ -72,7 +72,17 @@ impl Play {
             }
             4 => {
                 let Some(last) = self.shown().await.pop() else { return };
-                writer.retract(stream, last.position).await.unwrap();
+                if let Err(error) = writer.retract(stream, last.position).await {
+                    // An outbox may just have repeated its lost retraction.
+                    assert_eq!(
+                        error,
+                        Error::NotRetracted {
+                            position: last.position,
+                            reason: Unretractable::Withheld
+                        }
+                    );
+                    assert!(!self.model.due.iter().any(|it| it.contains(&last.text)));
+                }
                 self.model.due.iter_mut().for_each(|it| it.retain(|text| *text != last.text));
             }
             5 => {

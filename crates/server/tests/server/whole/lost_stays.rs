@@ -273,3 +273,24 @@ fn a_cursor_that_went_back_outside_a_session_is_told_what_its_line_of_restores_h
         assert_eq!(app.read().await, ["after the older"]);
     });
 }
+
+#[test]
+fn a_slow_process_does_not_set_back_a_cursor_that_has_followed_the_same_restore() {
+    for_each_reader(Policy::Full, async |story, mut app| {
+        let witness = story.scene.home("home").await;
+        story.scene.join(&story.scene.resident(&witness).await).await;
+        let older = story.back_up().await;
+        story.scene.say("brought back").await;
+        let newer = story.back_up().await;
+        story.restore(&older).await;
+        app.read().await;
+        story.restore(&newer).await;
+        let slow = app.group.client().restore(app.group.state());
+        let base = slow.state();
+        slow.snapshot().await.unwrap();
+        assert_eq!(app.read().await, ["brought back"]);
+        let mut merged = slow.state();
+        merged.merge_since(&base, app.group.state());
+        assert_eq!(merged.cursor(story.scene.stream), app.group.cursor(story.scene.stream));
+    });
+}
