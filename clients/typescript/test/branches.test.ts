@@ -3,7 +3,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Directory, type User } from "../src/client/directory.js";
+import type { Link } from "../src/client/link.js";
 import { readSaved, writeSaved } from "../src/client/saved.js";
+import { never } from "../src/client/timing.js";
 import {
   Client,
   Forked,
@@ -47,6 +49,13 @@ function branchTo(server: SecretKey, key = new SecretKey()) {
   const chain = Chain.verify(id, [genesis, { kind: "Handoff", succession, release }]);
   const card = server.signed(hash.card, { hint: hintOf(server), serial: 1n, name: "", web: null });
   return { key, chain, part: { skipped: 0, records: chain.records, card } };
+}
+
+/** The record by which the owner has `server` reopen the group after `chain`. */
+function lossAfter(chain: Chain, server: SecretKey): ChainRecord {
+  const order = owner.signed(hash.lossOrder, plainLossOrder(chain, server.public));
+  const names = { version: 1, group: id, previous: chain.last, tenure: 2, server: server.public, key: server.public };
+  return { kind: "Loss", ...server.signed(hash.loss, { ...names, number: 1, copied: 0, order, entrustment: null }) };
 }
 
 type Branch = ReturnType<typeof branchTo>;
@@ -130,6 +139,24 @@ test("a server that shows another branch moves nobody, and is not called a liar"
   }
 });
 
+test("a server is shown a rival branch only if its own has a loss, since any other is a liar's", async () => {
+  const lost = Chain.verify(id, [...truth.chain.records, lossAfter(truth.chain, target)]);
+  for (const [{ records }, expected] of [
+    [truth.chain, ["Chain"]],
+    [lost, ["Chain", "Witness"]],
+  ] as const) {
+    const [directory, sent] = [new Directory({ cards: new Map() } as User, id), [] as string[]];
+    directory.learn(branchTo(source).part);
+    const call = async ({ kind }: Request) => {
+      sent.push(kind);
+      return { first: { kind: "Chain", value: { ...truth.part, records } } };
+    };
+    const server = { server: target.public, call } as unknown as Link;
+    await assert.rejects(directory.ask(server, { signal: never() }), OtherBranch);
+    assert.deepEqual(sent, expected);
+  }
+});
+
 test("a server cannot take back what its own branch has served", async () => {
   const dead = branchTo(target);
   const group = scene(dead, { timeLimitMs: 300 }).misled(true);
@@ -165,13 +192,10 @@ test("an answer to what was asked on a branch that is left is no lie", () => {
 });
 
 test("the end of a branch with a loss is no lie, although it leaves out where that parts from the reader's", () => {
-  const other = branchTo(source).chain;
-  const order = owner.signed(hash.lossOrder, plainLossOrder(other, source.public));
-  const names = { version: 1, group: id, previous: other.last, tenure: 2, server: source.public, key: source.public };
-  const loss = source.signed(hash.loss, { ...names, number: 1, copied: 0, order, entrustment: null });
+  const loss = lossAfter(branchTo(source).chain, source);
   const directory = new Directory({ cards: new Map() } as User, id);
   directory.learn(truth.part);
-  const learn = () => directory.learn({ skipped: 2, records: [{ kind: "Loss", ...loss }], card: null });
+  const learn = () => directory.learn({ skipped: 2, records: [loss], card: null });
   assert.throws(learn, (error) => !(error instanceof Lie));
   assert.equal(directory.chain?.last, truth.chain.last);
 });

@@ -239,9 +239,11 @@ export class Directory {
         : { kind: "Chain", group: this.group, ...this.held };
     const frame = unlessProblem((await link.call(request, options)).first);
     check(frame.kind === "Chain", "Shape");
-    // It may never have heard of this client's branch, which its owner could then not settle.
-    const rival = this.chain?.rival(frame.value);
-    if (rival && this.chain?.contest(rival.chain) === "Undecided") await this.show(link);
+    // A loss may have been declared with no word of this client's branch, which its owner could then not settle. Any
+    // other rival is a liar's, and showing it would stop an honest server.
+    const theirs = this.chain?.rival(frame.value)?.chain;
+    const hasOwnLoss = theirs?.tenures.some(({ copied, record }) => copied !== null && !this.chain?.has(record));
+    if (theirs && hasOwnLoss && this.chain?.contest(theirs) === "Undecided") await this.show(link);
     this.learn(frame.value, link.server);
     if (!this.usable) throw new Behind();
   }
