@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { type Event, Forked } from "../src/index.js";
+import { circleOf as idOf } from "../src/rules/entry.js";
 import { Forger, puppet, Stream, text } from "./forger.js";
 
 function circleOf(id: string | undefined, tenure: number, messages: number): Stream {
@@ -44,6 +45,34 @@ for (const [lost, kept] of [
     assert.deepEqual((await group.snapshot()).disputed, []);
   });
 }
+
+/** A member who was shown a circle before the handoff, and is then shown its creation with this `deadline`. */
+async function shownCreation(deadline: number) {
+  const forger = new Forger();
+  const [group, profile] = [forger.group(), { name: "", home: null }];
+  const entry = { ...forger.wide.sign(puppet, { kind: "Create", name: "", history: "Full", profile }), deadline };
+  const id = idOf(group.id, entry);
+  forger.streams[1] = circleOf(id, 0, 3);
+  await group.snapshot();
+  forger.streams[1] = circleOf(id, 1, 2);
+  forger.handOff();
+  const seal = forger.wide.slots.at(-1);
+  assert.ok(seal?.kind === "Full");
+  forger.endings.set(id, entry).set(group.id, seal.entry);
+  return { group, id };
+}
+
+test("a circle that was created after a tenure's end is read, whatever that tenure showed of it", async () => {
+  const { group, id } = await shownCreation(301);
+  await assert.rejects(group.snapshot(), Forked);
+  assert.deepEqual((await group.snapshot()).disputed, []);
+  assert.equal((await group.read(id, { kind: "Before", end: 99n, count: 9 })).page.length, 3);
+});
+
+test("a creation that the former tenure can have committed ends no dispute", async () => {
+  const { group, id } = await shownCreation(300);
+  assert.deepEqual((await group.snapshot()).disputed, [id]);
+});
 
 test("a false history that is given up is told also beside a dispute", async () => {
   const { group, circle } = await misled(1, 3, 3);

@@ -156,6 +156,8 @@ export class Forger {
   streams = [new Stream(group).admit()];
   tenure: 0 | 1 = 0;
   showsDescent = true;
+  /** What it says of each stream when it is asked for a seal. */
+  readonly endings = new Map<Hash, Entry>();
   /** What each tail brings after its snapshot. */
   tail: (() => Frame)[] = [];
   readonly client: Client;
@@ -204,7 +206,7 @@ export class Forger {
     const ask = request.value.value;
     const { operation } = ask;
     const verdict = (it: Verdict): Frame[] => [{ kind: "Verdicts", value: this.signed(ask, [], [it]) }];
-    if (operation.kind === "Seal") return verdict({ kind: "Seal", value: null });
+    if (operation.kind === "Seal") return verdict({ kind: "Seal", value: this.endings.get(operation.stream) ?? null });
     const wants = operation.kind === "Open" ? operation.wants : operation.kind === "Read" ? [operation.value] : [];
     const byStream = new Map(wants.map((want) => [want.stream, want]));
     const shown = this.streams.filter(({ id }) => operation.kind === "Open" || byStream.has(id));

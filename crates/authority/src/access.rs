@@ -216,10 +216,19 @@ impl Grant {
         Ok(StreamSnapshot { membership, ..self.page(archive, want, page_bytes, &[])?.0 })
     }
 
-    /// The entry that ended `tenure`. Its commit, with the state of that time, may be below the floor.
+    /// The entry that ended `tenure`, or else the creation of a circle that began after it. Its commit,
+    /// with the state of that time, may be below the floor.
     pub fn seal(&self, archive: &Archive, tenure: u32) -> Result<Option<Entry>, ReadError> {
         let reader = Reader::new(&self.stream, archive, Reach::Bulk);
-        let Some(seal) = reader.seal_of(tenure)? else { return Ok(None) };
+        let Some(seal) = reader.seal_of(tenure)? else {
+            if !self.due.shows_creation() || tenure >= self.stream.tip().tenure() {
+                return Ok(None);
+            }
+            return Ok(reader
+                .slot(0)?
+                .entry()
+                .map(|it| it.stripped().unwrap_or_else(|| it.clone())));
+        };
         Ok(reader.slot(seal)?.entry().cloned())
     }
 

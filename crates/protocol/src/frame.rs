@@ -313,7 +313,8 @@ pub enum Verdict {
     },
     /// The attempt that an order to hand off must name: the one under way, or else the next.
     Attempt(u64),
-    /// The answer to [`crate::Operation::Seal`]. A stream has none of a tenure that it began after.
+    /// The answer to [`crate::Operation::Seal`]. A circle has none of a tenure that it began after,
+    /// and shows its stripped creation, as a warrant would.
     Seal(Option<Box<Entry>>),
     /// Not signed, and in no answer. It ends an [excerpt](Signed::excerpts), whose one head stood among others.
     Among(crate::HeadPath),

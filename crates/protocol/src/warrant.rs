@@ -191,6 +191,11 @@ impl Due {
         }
     }
 
+    /// Whether it is a circle whose stripped creation a reader of any floor may see.
+    pub fn shows_creation(self) -> bool {
+        self.for_heirs
+    }
+
     /// Those of `warrants` that are of the group-wide stream, as all before a circle's creation are,
     /// and the stream's own.
     pub fn parts(self, warrants: &[Entry]) -> (&[Entry], &[Entry]) {

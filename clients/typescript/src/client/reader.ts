@@ -440,14 +440,16 @@ export class GroupReader {
     const earlier = [...this.heads.values(), ...ledger.receipts.all()].filter(isEarlier);
     earlier.sort((one, other) => Number(one.position - other.position));
     const found: Forked[] = error instanceof Forked ? [error] : [];
+    const endingOf = (stream: Hash) => async (tenure: number) => {
+      const { value, hangUp } = await this.requester.ask({ kind: "Seal", stream, tenure }, verifySeal, { signal });
+      hangUp();
+      return value.answer;
+    };
     for (const stream of new Set(earlier.map(({ stream }) => stream))) {
       const history: History = {
         readAt: (start) => reader.readPage(stream, { kind: "From", start, count: 1 }, signal),
-        sealOf: async (tenure) => {
-          const { value, hangUp } = await this.requester.ask({ kind: "Seal", stream, tenure }, verifySeal, { signal });
-          hangUp();
-          return value.answer.seal;
-        },
+        sealOf: endingOf(stream),
+        endOf: endingOf(chain.group),
       };
       let position = 0n;
       try {

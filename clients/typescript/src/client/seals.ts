@@ -7,7 +7,7 @@
 
 import { type Failure, Lie } from "../lie.js";
 import { nextTenure } from "../rules/tip.js";
-import type { Seal } from "../verify/seal.js";
+import { type Ending, postdates, type Seal } from "../verify/seal.js";
 import type { StreamView } from "../verify/snapshot.js";
 import { causes, Forked, Unreachable } from "./errors.js";
 import type { Held } from "./receipts.js";
@@ -31,7 +31,9 @@ export function isAboutHeads(error: unknown): boolean {
 export interface History {
   readAt(position: bigint): Promise<StreamView>;
   /** Also from below the reader's floor. */
-  sealOf(tenure: number): Promise<Seal | null>;
+  sealOf(tenure: number): Promise<Ending>;
+  /** That of the group-wide stream. */
+  endOf(tenure: number): Promise<Ending>;
 }
 
 /** The authority's history lacks a head, and by its word the tenure that signed that head never sealed the stream. */
@@ -39,9 +41,9 @@ export class Unsealed extends Error {}
 
 /**
  * The seal of the tenure that signed `old`, if the authority's history is proven to be the sealed one and lacks it.
- * Throws `Unsealed` if there is none.
+ * A circle that was created after that tenure's end counts as sealed at 0. Throws `Unsealed` for any other with no seal.
  */
-export async function sealWithout(old: Held, { readAt, sealOf }: History): Promise<Seal | null> {
+export async function sealWithout(old: Held, { readAt, sealOf, endOf }: History): Promise<Seal | null> {
   const { state, storedMember: member, page } = await readAt(old.position);
   if (old.position < member.floor || page.some(({ id }) => id === old.id)) return null;
   const commitAt = async (start: bigint) => (await readAt(start)).page.find(({ index }) => index === start);
@@ -54,7 +56,9 @@ export async function sealWithout(old: Held, { readAt, sealOf }: History): Promi
     else low = middle + 1n;
   }
   if (low === member.floor) {
-    const below = await sealOf(old.tenure);
+    const { seal: below, creation } = await sealOf(old.tenure);
+    const end = creation && (await endOf(old.tenure)).seal?.entry;
+    if (creation && end && postdates(creation, end)) return { stream: old.stream, position: 0n, entry: null };
     if (!below || below.position >= member.floor) throw new Unsealed();
     return below;
   }

@@ -200,21 +200,33 @@ impl Inquiry<'_> {
     }
 
     /// Nothing below the user's `floor` can be read, so a tenure that ended there is at fault only
-    /// if `old` lies past its seal.
+    /// if `old` lies past its seal, or in a circle that was created after its end.
     async fn sealed_below(
         &self,
         floor: u64,
         old: &SignedHead,
     ) -> Result<Option<(u64, Error)>, Error> {
-        let (stream, tenure) = (self.stream, old.tenure());
+        let tenure = self.chain.tenure(old.tenure()).ok_or_else(|| self.forked())?;
+        let Some(entry) = self.seal_entry(self.stream, tenure.number).await? else {
+            return Ok(None);
+        };
+        if let Content::Seal { position, .. } = entry.content {
+            let is_before = position < floor.min(old.head.position);
+            return Ok(is_before.then(|| (floor, self.beyond_seal(old, entry))));
+        }
+        let end = self.seal_entry(self.reader.id().stream(), tenure.number).await?;
+        let error = Error::Lied { server: tenure.server, lie: Lie::Fork };
+        Ok(end.filter(|seal| entry.postdates(seal)).map(|_| (floor, error)))
+    }
+
+    /// The seal by `tenure`, or else the circle's creation.
+    async fn seal_entry(&self, stream: StreamId, tenure: u32) -> Result<Option<Entry>, Error> {
         let mut query = Query::new(
             Operation::Seal { stream, tenure },
             Routing::History,
             |verifier, ask, signed| verifier.seal_entry(ask, signed),
         );
-        let is_before = |entry: &Entry| matches!(entry.content, Content::Seal { position, .. } if position < floor.min(old.head.position));
-        let entry = self.reader.exchange(&mut query).await?.filter(is_before);
-        Ok(entry.map(|entry| (floor, self.beyond_seal(old, entry))))
+        self.reader.exchange(&mut query).await
     }
 
     fn beyond_seal(&self, old: &SignedHead, entry: Entry) -> Error {

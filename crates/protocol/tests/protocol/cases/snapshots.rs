@@ -174,6 +174,10 @@ fn seal_entries(cases: &mut Cases) {
             it.statement().verdicts = seal.clone()
         });
     }
+    let creation = group.streams[&group.circle()].slots[0].entry().cloned().map(Box::new);
+    cases.authority("Seal", "seal entry: another stream's creation", &base, |it| {
+        it.statement().verdicts = vec![guildhall_protocol::Verdict::Seal(creation.clone())]
+    });
 }
 
 fn descent(cases: &mut Cases) {

@@ -73,10 +73,14 @@ async fn rebuild(scene: &Scene, second: &Site, change: impl Fn(&Commit) -> Optio
 
 /// Hands the group on. The first server then acts as if it had not.
 pub async fn pretend(scene: &Scene, second: &Site) {
+    pretend_after(scene, second, seconds(600)).await;
+}
+
+pub async fn pretend_after(scene: &Scene, second: &Site, wait: Duration) {
     scene.first.settle().await;
     let before = scene.first.back_up();
     scene.owner.hand_off(&second.hint()).await.unwrap();
-    sleep(seconds(600)).await;
+    sleep(wait).await;
     scene.first.restore_as_liar(&before).await;
     scene.first.server(0).confirm_time(scene.wire(None).now()).await.unwrap();
 }

@@ -5,7 +5,7 @@ use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{Addressed, MapName, Policy, StreamId, Window};
 
 use crate::harness::*;
-use crate::one_history::sealed_history::pretend;
+use crate::one_history::sealed_history::pretend_after;
 use crate::whole::held_heads::forkers;
 
 /// The member makes a circle at a former authority. That server passes the creation on, so the
@@ -17,17 +17,20 @@ async fn pass_on_circle(scene: &Scene, member: &User) -> StreamId {
     stream
 }
 
-async fn circle_at_both() -> (Scene, Site, User, StreamId) {
+/// So soon after the handoff that the former authority can have committed the creation.
+const SOON: Duration = Duration::from_secs(20);
+
+async fn circle_at_both(wait: Duration) -> (Scene, Site, User, StreamId) {
     let scene = Scene::new(Policy::Full).await;
     let (member, second) = (scene.member().await, scene.site("second").await);
-    pretend(&scene, &second).await;
+    pretend_after(&scene, &second, wait).await;
     let stream = pass_on_circle(&scene, &member).await;
     (scene, second, member, stream)
 }
 
 /// A member who has written `lost` messages in such a circle, while the true circle has `kept` ones.
-async fn misled(lost: usize, kept: usize) -> (Scene, Site, User, StreamId) {
-    let (scene, second, member, stream) = circle_at_both().await;
+async fn misled(wait: Duration, lost: usize, kept: usize) -> (Scene, Site, User, StreamId) {
+    let (scene, second, member, stream) = circle_at_both(wait).await;
     for _ in 0..lost {
         member.group.send_text(stream, "lost").await.unwrap();
     }
@@ -49,7 +52,7 @@ fn is_disputed<T>(outcome: Result<T, Error>) -> bool {
 fn a_dispute_over_one_circle_blocks_nothing_else() {
     for (lost, kept) in [(0, 0), (3, 0), (0, 3), (3, 3), (3, 9)] {
         run(async {
-            let (scene, second, member, circle) = misled(lost, kept).await;
+            let (scene, second, member, circle) = misled(SOON, lost, kept).await;
             let restored = |group: &Group| group.client().restore(group.state());
             let mut group = member.group.clone();
             for _ in 0..2 {
@@ -74,10 +77,25 @@ fn a_dispute_over_one_circle_blocks_nothing_else() {
 }
 
 #[test]
-#[should_panic(expected = "K28: the circle stays disputed")]
 fn a_member_comes_to_read_a_circle_of_which_a_former_authority_showed_false_heads() {
+    for (lost, kept) in [(0, 0), (3, 0), (3, 3), (3, 9)] {
+        run(async {
+            let (scene, _second, member, circle) = misled(seconds(200), lost, kept).await;
+            let told = member.group.snapshot().await.map(drop);
+            let blame = Err(Error::Lied { server: scene.first.key(), lie: Lie::Fork });
+            assert!(told == blame || matches!(told, Err(Error::Forked(_))), "{told:?}");
+            assert_eq!(member.group.snapshot().await.unwrap().disputed(), []);
+            assert_eq!(texts(&history(&member.group, circle).await), vec!["kept"; kept]);
+            assert_eq!(member.group.rewinds(), [(circle, 0)]);
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "K28: the circle stays disputed")]
+fn a_member_comes_to_read_such_a_circle_that_began_just_after_the_handoff() {
     run(async {
-        let (_scene, _second, member, circle) = misled(3, 3).await;
+        let (_scene, _second, member, circle) = misled(SOON, 3, 3).await;
         // This one may tell of the fork.
         let _ = member.group.snapshot().await;
         let snapshot = member.group.snapshot().await.unwrap();
@@ -89,7 +107,7 @@ fn a_member_comes_to_read_a_circle_of_which_a_former_authority_showed_false_head
 #[test]
 fn a_session_follows_the_rest_beside_a_disputed_circle() {
     run(async {
-        let (scene, second, member, circle) = misled(0, 1).await;
+        let (scene, second, member, circle) = misled(SOON, 0, 1).await;
         let mut session = member.group.resume(&View::default()).await.unwrap();
         catch_up(&mut session).await;
         let other = scene.device(&member.key, Options::default()).group;
@@ -106,7 +124,7 @@ fn a_session_follows_the_rest_beside_a_disputed_circle() {
 #[test]
 fn a_member_with_many_false_receipts_can_leave_the_circle() {
     run(async {
-        let (scene, second, member, stream) = circle_at_both().await;
+        let (scene, second, member, stream) = circle_at_both(SOON).await;
         let other = scene.device(&member.key, Options::default()).group;
         for _ in 0..32 {
             for group in [&member.group, &other] {
@@ -123,7 +141,7 @@ fn a_member_with_many_false_receipts_can_leave_the_circle() {
 #[test]
 fn a_false_history_that_is_given_up_is_told_also_beside_a_dispute() {
     run(async {
-        let (scene, second, member, stream) = circle_at_both().await;
+        let (scene, second, member, stream) = circle_at_both(SOON).await;
         // Streams are looked into in the order of their ids, so one dispute is found first.
         let mut circles = vec![stream];
         while circles.iter().all(|circle| *circle > scene.stream) {
