@@ -1,6 +1,6 @@
 # K63: Readers took a history that no fold would make
 
-**Later: a puppet can no longer be a circle's heir.** Two other parts are open again, and no longer called limits. [The last section](#the-limits-again) has all three.
+**Later: a puppet can no longer be a circle's heir.** Two other parts are open again, and no longer called limits. [A later section](#the-limits-again) has all three, and [the last](#what-only-a-whole-reading-finds) has their ends.
 
 **Outcome: closed by [warrants](../decisions/warrants.md).** The four expected failures pass. A right that was taken back unseen, a circle's succession and old creations are each a [stated limit](../../docs/promises.md#stated-limits). The rest is as it was written before that.
 
@@ -105,3 +105,33 @@ The expected failure is `a_deposed_moderators_purge_withholds_nothing_from_a_rea
 **For lack of time.** A handoff's target [now refuses it](K62-a-source-leaves-commits-out.md#the-limits-again), and readers do not. A reader who keeps every entry until its deadline needs 20 MB for a stream at 2,000 commits a second, and
 has no bound against an authority that lets its time stand still. A new run would first have to read five minutes back. A number in each message that rises for its device would need only a row for each recent author, and a new format of entries.
 The expected failure is `an_entry_that_stands_twice_is_a_lie_also_to_a_reader_who_restarts_between`.
+
+## What only a whole reading finds
+
+### An entry twice: fixed for audits
+
+The manual left far repeats to an audit, and an audit missed them too: it had only the readers' last 4,096. It now keeps each entry for 300 s of the stream's time, across tenures, which is exact.
+That takes about 200 bytes for each commit of the stream's busiest five minutes, by arithmetic. The test is `an_audit_finds_an_entry_that_stands_twice_however_far_apart`, which failed first.
+
+### An entry twice, for other readers: open, after an attempt
+
+TypeScript's reader was made to forget no entry that could still land. It then caught a repeat after 600,000 commits, which is five minutes of the rush that the product is built for. It took 241 MB, where it takes 1.2, and was not kept.
+
+Shorter hashes would cut that, and leave the fault. A reader cannot tell a member's entry from one by a key that the authority has made, and the authority can let its time stand still. So it chooses how many lie between the two.
+To know whether one of N entries has come before takes memory in proportion to N, or reading them all again. A reader with a bound is therefore passed, and one without can be made to run out of memory.
+A number that rises for each author fails alike, by made-up authors. Saving the last 4,096 across restarts would pass the expected failure, and cost the liar under a megabyte of filler.
+
+### A right that was taken back, above the floor: no fix for a reader who skips
+
+In one world the commit at P demotes M. In the other it is a stranger's join. A reader who skips P gets a hash for it, which tells nothing about either, and every entry that it is sent exists in both.
+Whatever else a format could add about P, be it a count of demotions or M's row under a root, is computed by the authority, which gives the second world's value in the first. That disposes of both designs above:
+each only makes a reader of P refuse the history, as one who reads on from P to the purge does already.
+
+Only P's own bytes tell, and the reader does not know which commit P is. So it must read everything since the promotion, and is then no reader who skips. A fresh signature by the owner is the other way, as below a floor.
+
+A reader who did read P, and has since skipped or restarted, could remember it and read that stretch. That part is possible, and was not built.
+
+### The going of an earlier owner
+
+A lead asked that an heir's warrant show the going of the latest owner in it. The liar chooses what is in it, and leaves the later owners out, unless only they have let its heir in.
+And an honest warrant could fail: if A passes the circle to B, gets it back and leaves, the latest title is B's, who has not gone. Entries sign no position, so no order of them proves who was last. Nothing was changed.

@@ -16,6 +16,7 @@ use guildhall_protocol::{
 
 use crate::parallel::in_parallel;
 use crate::read::read_ahead::{self, Source};
+use crate::read::repeats::LiveEntries;
 use crate::{AuditFault, Error, Group};
 
 /// A stream that passed.
@@ -96,7 +97,7 @@ impl Group {
         tasks: usize,
         report: &mut (impl FnMut(AuditProgress) + Send),
     ) -> Result<Audit, Error> {
-        let tasks = tasks.clamp(1, 256);
+        let (tasks, mut live) = (tasks.clamp(1, 256), LiveEntries::default());
         let (mut ledger, mut owed, mut progress) =
             (None, Owed::default(), AuditProgress::default());
         loop {
@@ -111,7 +112,8 @@ impl Group {
                 read_ahead::pages(self.clone(), Audited(stream), left, pages_max).map(|part| {
                     part.unwrap_or_else(|error| Part { error: Some(error), ..Part::default() })
                 });
-            let replays = parts.map(|part| self.prepare(stream, part, &mut ledger, &mut owed));
+            let replays =
+                parts.map(|part| self.prepare(stream, part, &mut ledger, (&mut owed, &mut live)));
             {
                 let mut results = pin!(in_parallel(replays, tasks));
                 while let Some(result) = results.next().await {
@@ -143,7 +145,7 @@ impl Group {
         stream: StreamId,
         mut part: Part,
         ledger: &mut Option<Ledger>,
-        owed: &mut Owed,
+        (owed, live): (&mut Owed, &mut LiveEntries),
     ) -> impl Future<Output = Result<AuditProgress, Error>> + use<> {
         let start = self.chain().zip(part.commits.first()).map(|(chain, first)| {
             let begin = || Ledger::start(self.id(), stream, first.header().tenure);
@@ -153,6 +155,9 @@ impl Group {
             && let Err(error) = skim(chain, ledger, owed, &part)
         {
             part.error = Some(error);
+        }
+        if let Some(second) = part.commits.iter().find(|commit| live.repeats(commit)) {
+            part.error = Some(failed(second.index(), Lie::Entry));
         }
         async move {
             let progress =

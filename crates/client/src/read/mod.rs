@@ -11,4 +11,5 @@ pub mod open;
 mod proofs;
 pub mod read_ahead;
 mod receipt_checks;
+mod repeats;
 mod screens;

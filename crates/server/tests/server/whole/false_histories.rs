@@ -224,6 +224,21 @@ fn an_entry_that_stands_twice_is_a_lie_also_to_a_reader_who_restarts_between() {
 }
 
 #[test]
+fn an_audit_finds_an_entry_that_stands_twice_however_far_apart() {
+    run(async {
+        let (scene, owner) = (Scene::new(Policy::Full).await, key_of("owner"));
+        let position = scene.chatter(9000).await;
+        let repeat = |[message, .., last]: &mut [Slot; 9000]| {
+            let (time, entry) = (last.time(), message.entry().unwrap().clone());
+            *last = Slot::Full { time, entry, changes: vec![] };
+        };
+        let device = changed(&scene, (&owner, None), None, repeat).await;
+        let outcome = device.audit(scene.stream, 1, |_| {}).await.map(drop);
+        assert_eq!(outcome, Err(Error::AuditFailed { position, fault: Lie::Entry.into() }));
+    });
+}
+
+#[test]
 fn a_tail_that_repeats_an_entry_of_the_first_screen_is_a_lie() {
     run(async {
         let scene = Scene::new(Policy::SinceJoin).await;
