@@ -1,6 +1,6 @@
 # K62: A source leaves commits and refusals out of the copy
 
-**Later: a target refuses an entry that was committed twice.** The owner's own circles are open again. See [the last section](#the-limits-again).
+**Later: a target refuses an entry that was committed twice.** It also demands the group-wide commits that homes have relayed. See [the last section](#what-homes-have-seen).
 
 **Outcome: what remains is a [stated limit](../../docs/promises.md#stated-limits).** Nothing more was built. The last `Leave` of an erased circle would let a liar sign a removal in its place, so it would buy a signature that the members' heads already give. The rest is as it was written before that.
 
@@ -137,3 +137,38 @@ For lack of time. The target would ask the mandate's homes for their signed head
 
 For lack of time. A source can commit a member's `SetHome` and no `Home`, so the target cannot tell that home. To demand a contact for each home is a few lines, and would only make the liar commit a false address:
 a member who joins direct brings an unsigned hint. The member's entry must sign the address, which is a new format. The expected failure is `a_target_takes_no_copy_without_the_address_of_a_members_home`.
+
+## What homes have seen
+
+### Commits that a home has relayed: fixed for the group-wide stream
+
+Before its promise, the target asks each replica of the homes for the furthest group-wide head that it has passed to a tail. One that the source has signed is demanded like the owner's. `--accept-loss` asks nobody.
+
+| Option | Verdict |
+|---|---|
+| The owner's client asks, with the order | The homes could time the copy, and a browser cannot call them. |
+| Ask only the mandate's homes | Built first, and the test still failed. The source names those. |
+| **Also ask the homes that the copy has** | Taken: the four largest, and any in the last request, up to 32 addresses |
+| Ask at each request for the promise | In a busy group the home is always ahead. So each replica asks once. |
+| Refuse the second request that is behind | It may be the first one, sent again. It gets `Busy` until the source has repeated its offer. |
+
+**Cost.** A busy group with homes takes one more pass before the promise, while writes go on. One silent replica of a home adds 2 s there.
+A server that holds the owner's order can learn the group-wide stream's size from a home until the chain's next record, also after a failed handoff.
+
+A home knows a head only while it has a tail of the group, and for 30 s more. Otherwise only the author knows, as above. So it is for commits after the question: they are the remainder, which a target that has promised cannot refuse without leaving the group unserved.
+
+**Tests.** `a_target_takes_no_copy_without_a_message_that_a_home_has_relayed`, which was the expected failure, and `a_home_that_is_ahead_of_each_request_for_the_promise_stops_no_handoff`.
+
+### The owner's own circle, after four minutes: no fix beside the promise of erasure
+
+The two worlds are both tests. In `a_circle_that_was_erased_unknown_to_the_owners_device_stops_no_handoff` she has left from another device, which may be gone. In the expected failure the source has dropped the circle.
+Erasure takes an empty circle's joins and leaves with it, so an honest source has no member's signature left to show, only its own word, which the liar gives too. The ordering client and the target get the same bytes.
+The second reader's design keeps the `Leave`, and so keeps who was in an erased circle. It could also never cover a circle that a release has erased already.
+
+### A home's card: open, after an attempt
+
+A demand that each home has a contact was built, and not kept. It passes the old expected failure. The liar then commits a `Home` with an address that it has made up, and the target promises as before.
+An honest source commits the same bytes for a member who joins direct and names that address. The expected failure is now that story.
+
+To sign the address into the member's entry does not close it either: any member may name the same home, and four of their addresses displace the true one. It would take the home's signed card in every join,
+so that nobody whose home is down could join, and stored histories have none. The same lie keeps a home from being asked for its head.

@@ -1,6 +1,6 @@
 # K66: A home could hold, mute and reorder for longer than was promised
 
-**Later: `submit` and `Writer` keep their order too.** Muting is open again, and no longer called a limit. See [the last section](#the-limits-again).
+**Later: `submit` and `Writer` keep their order too.** A tail can look idle for 40 s, where that was 130. See [the last section](#checks-by-a-hash).
 
 **Outcome: muting is a [stated limit](../../docs/promises.md#stated-limits), by price.** The pushed MAC below was weighed again, on paper. At 250,000 tails it is 50,000 digests a second, each over all of a reader's heads, and a timer for every idle reader, where an idle stream now costs nothing. The rest is as it was written before that.
 
@@ -120,3 +120,20 @@ To give it the user's own queue would have been less code, but that allows 256 e
 
 **For lack of time.** Some bound must remain, since idle and muted look alike until the authority's next word. The pushed MAC above would make it about 15 s. It needs a new frame on the trunk and in both clients, and was not built.
 The expected failure is `a_home_cannot_make_a_busy_stream_look_idle_for_long`. The test of the bound of 131 s stays.
+
+## Checks by a hash
+
+**Built, in both libraries.** The earlier try at a check every 15 to 30 s had two faults, and each is removed.
+
+| Fault | Now |
+|---|---|
+| 15.7 MB a day for an idle user in 51 streams | A check names the hash of the heads that the reader holds. If those are current, the answer has no head. The test of 5 MB a day passes unchanged. |
+| In an outage, checks wait ahead of users' requests | Only a tail that a home on another server calls live is checked so often. A home that claims an outage has told the application that the tail is not live. After one, each client draws its next time anew. |
+
+So within 40 s a tail is current, or has said that it is not live. A home that also holds the check adds the time to go around it, as before.
+
+**Cost.** Four times as many signed answers for such tails: by arithmetic 4,400 a second for 100,000, where there were 1,100. No large scenario was run with it. A check that is sent just as an outage begins waits in the home's window, and four times as many are.
+
+**No design brings it to zero.** Idle and muted are the same bytes until the authority's next word. The pushed MAC would give about 15 s, and was not built.
+
+**Tests.** `a_home_cannot_make_a_busy_stream_look_idle_for_long`, which was the expected failure, allows 43 s for delivery where it allowed 50. It replaces the test of 131 s. TypeScript's is in `verdicts.test.ts`.

@@ -216,7 +216,7 @@ type Relay = (frames: AsyncGenerator<Frame>, scene: Scene) => AsyncIterable<Fram
 /** The snapshot is true, and `relay` has what follows. Spot checks are answered by `checks`. */
 function tailing(relay: Relay, checks: Trick = (scene) => scene.truth()): Trick {
   return async function* (scene) {
-    if (scene.asked !== "Tail") return yield* scene.asked === "Heads" ? checks(scene) : scene.truth();
+    if (scene.asked !== "Tail") return yield* scene.asked === "Check" ? checks(scene) : scene.truth();
     const frames = scene.truth();
     for (let next = await frames.next(); !next.done; next = await frames.next()) {
       yield next.value;

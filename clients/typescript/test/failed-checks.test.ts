@@ -11,7 +11,7 @@ import { cluster } from "./running.js";
 const limit = { timeout: 120_000 };
 
 function isCheck(frame: Frame): boolean {
-  return frame.kind === "Verdicts" && frame.value.value.verdicts.length === 0;
+  return frame.kind === "Verdicts" && frame.value.value.verdicts.every(({ kind }) => kind === "Current");
 }
 
 describe("failed checks", { concurrency: true }, () => {
@@ -69,7 +69,7 @@ describe("failed checks", { concurrency: true }, () => {
 
   test("the authority is no second source", limit, async ({ signal }) => {
     const user = await resident(cluster, "Alone", signal, { spotCheckAfterMs: 50 });
-    await user.until(() => user.count("home Heads") > 3);
+    await user.until(() => user.count("home Check") > 3);
     assert.equal(user.count("direct Chain"), 0);
   });
 

@@ -98,7 +98,7 @@ describe("spot checks", { concurrency: true }, () => {
     await setTimeout(11_000);
     assert.deepEqual([user.only("Reconnecting"), user.count("direct Open"), user.texts.length], [[], 0, 41]);
     assert.deepEqual([user.only("Handoff").length, user.only("StreamRemoved").length], [1, 1]);
-    assert.ok(user.count("home Heads") > 20 && user.count("direct Chain") > 0, `${user.requests}`);
+    assert.ok(user.count("home Check") > 20 && user.count("direct Chain") > 0, `${user.requests}`);
   });
 
   test("a home that only says to wait is gone around, also by the next request", limit, async ({ signal }) => {

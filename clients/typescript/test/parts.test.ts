@@ -23,7 +23,8 @@ import { Chain } from "../src/verify/chain.js";
 import type { Linked } from "../src/verify/slots.js";
 import { verifyKept } from "../src/verify/statement.js";
 import { encode } from "../src/wire/bcs.js";
-import { Evidence, Frame } from "../src/wire/frames.js";
+import { Evidence } from "../src/wire/evidence.js";
+import { Frame } from "../src/wire/frames.js";
 import type { Key } from "../src/wire/state.js";
 import { type Json, read, vectors } from "./vectors.js";
 

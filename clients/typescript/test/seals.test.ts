@@ -72,9 +72,12 @@ test("a seal that is set on another tree shows nothing against its signer", limi
     const page = view.page.map((it) => (it.header.class === "Message" ? { ...it, id: falsified(former).id } : it));
     return { ...view, page } as StreamView;
   };
-  const sealOf = async () => null;
-  assert.equal((await sealWithout(falsified(former), { readAt, sealOf }))?.position, former.position + 2n);
-  assert.equal(await sealWithout(former, { readAt: rebuilt, sealOf }), null);
+  const sealOf = async () => ({ seal: null, creation: null });
+  assert.equal(
+    (await sealWithout(falsified(former), { readAt, sealOf, endOf: sealOf }))?.position,
+    former.position + 2n,
+  );
+  assert.equal(await sealWithout(former, { readAt: rebuilt, sealOf, endOf: sealOf }), null);
 });
 
 test(

@@ -33,7 +33,10 @@ function authority(head: Held) {
   const ask = async (operation: Operation | (() => Operation)) => {
     const { kind } = typeof operation === "function" ? operation() : operation;
     if (kind === "Read") throw new Refused("NoAccess");
-    return { value: { answer: { statement, streams }, chain: { current: { number: head.tenure } } }, hangUp() {} };
+    return {
+      value: { answer: { statement, streams, heads: [head] }, chain: { current: { number: head.tenure } } },
+      hangUp() {},
+    };
   };
   const requester = {
     ask,
@@ -54,12 +57,22 @@ function authority(head: Held) {
     checks.waited(10_000);
     return next && checks.poll(followed, signal);
   };
-  return { reader, receipts: requester.ledger.receipts, disputed: requester.ledger.disputed, check };
+  return { reader, receipts: requester.ledger.receipts, disputed: requester.ledger.disputed, check, checks };
 }
 
 test("a former authority's commits do not meet a check of its successor", async () => {
   assert.ok(await authority(at(5n, 1)).check(at(5n, 1)));
   await assert.rejects(authority(at(5n, 1)).check(at(5n, 0)), Withheld);
+});
+
+test("a tail that a home calls live is checked within 30 s, and any other after a minute", () => {
+  const { checks } = authority(at(5n));
+  const wait = (looksLive: boolean) => {
+    checks.setLooksLive(looksLive);
+    return checks.poll(new Map(), signal) ?? assert.fail();
+  };
+  assert.ok(wait(true) <= 30_000);
+  assert.ok(wait(false) > 45_000);
 });
 
 test("a check does not wait for a disputed circle", async () => {

@@ -18,6 +18,7 @@ use crate::openings::Openings;
 use crate::promises::Promises;
 use crate::proposed::Proposed;
 use crate::recent::Recent;
+use crate::relayed_heads::RelayedHeads;
 use crate::under_way::UnderWay;
 use crate::vouches::Vouches;
 
@@ -47,6 +48,7 @@ pub struct Authority {
     /// Since when other servers' polls can be answered.
     pub(crate) listens_since: OnceLock<Instant>,
     pub(crate) promises: Promises,
+    pub(crate) relayed_heads: RelayedHeads,
     /// Released tenures. See [`Self::is_target_silent`].
     pub(crate) silent_targets: Mutex<std::collections::BTreeSet<TenureId>>,
     /// One for each log.
@@ -77,6 +79,7 @@ impl Authority {
             silences: Recent::new(SILENCE_KEPT),
             listens_since: OnceLock::new(),
             promises: Promises::default(),
+            relayed_heads: RelayedHeads::default(),
             silent_targets: Mutex::default(),
         })
     }

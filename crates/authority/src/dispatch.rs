@@ -135,7 +135,12 @@ impl Authority {
     }
 
     /// Answers the other side of a handoff.
-    pub async fn answer_peer(self: Arc<Self>, caller: PublicKey, body: Bytes) -> Answer {
+    pub async fn answer_peer(
+        self: Arc<Self>,
+        caller: PublicKey,
+        body: Bytes,
+        relayed: impl handoff::Relayed,
+    ) -> Answer {
         let (request, weight) = decode_weighed(&body)?;
         drop(body);
         // A copy has limits of its own, so that no stranger's requests can hold it up.
@@ -150,6 +155,9 @@ impl Authority {
                     }
                     None => local.gather((caller, attempt), fragment).await,
                 }
+            }
+            PeerRequest::Relayed { order } => {
+                Ok(one(handoff::show_relayed(&self, caller, order, relayed).await?.to_bytes()))
             }
             request => Ok(one(self.answer_whole(caller, request).await?.to_bytes())),
         }
@@ -175,6 +183,7 @@ impl Authority {
             PeerRequest::Fragment { .. } => {
                 return Err(bad_request("a fragment within a fragment"));
             }
+            PeerRequest::Relayed { .. } => return Err(bad_request("that is for a home")),
             PeerRequest::Ping { tenure, attempt } => {
                 handoff::ping(&self.tenure(tenure), caller, attempt)
             }
@@ -267,7 +276,9 @@ impl LocalTenure {
         let local = self.clone();
         let answer = match ask.value.operation {
             Operation::Open(_) => self.open(ask, home, held).await,
-            Operation::Heads | Operation::Homes => Box::pin(self.summary(ask, home)).await,
+            Operation::Heads | Operation::Check(_) | Operation::Homes => {
+                Box::pin(self.summary(ask, home)).await
+            }
             Operation::HandOff { .. } => return Box::pin(handoff::order(self, ask, home)).await,
             _ => self.replica().clone().host.threads.history(self.read(ask, home, held)).await,
         };

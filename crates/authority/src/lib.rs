@@ -32,6 +32,7 @@ mod proposed;
 mod publish;
 mod queues;
 mod recent;
+mod relayed_heads;
 mod reopening;
 mod retirement;
 mod rollback;

@@ -164,8 +164,11 @@ impl LocalTenure {
             );
             return Err(cut.verdict(claim.digest, Verdict::Homes { homes, last }));
         }
-        let heads = cut.grants(user).iter().map(Grant::head).collect();
-        let statement = cut.sign(Some(claim.digest), heads, Vec::new());
+        let heads = Vec::from_iter(cut.grants(user).iter().map(Grant::head));
+        let statement = match ask.value.operation == Operation::check(&heads) {
+            true => cut.sign(Some(claim.digest), Vec::new(), vec![Verdict::Current]),
+            false => cut.sign(Some(claim.digest), heads, Vec::new()),
+        };
         Ok(one(self.stapled(Frame::Verdicts(statement).to_bytes())))
     }
 

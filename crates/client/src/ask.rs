@@ -3,7 +3,7 @@
 pub(crate) use guildhall_protocol::limits::LIFETIME_S;
 use guildhall_protocol::verify::{Lie, Verifier};
 use guildhall_protocol::{
-    Ask, Frame, Open, Operation, PublicKey, Refusal, Relayed, Request, Time, Verdict,
+    Ask, Frame, Open, Operation, PublicKey, Refusal, Relayed, Request, Secret, Time, Verdict,
 };
 
 use crate::question::{Question, Routing, Setback};
@@ -33,8 +33,19 @@ impl Asker {
         via: Option<PublicKey>,
         operation: Operation,
     ) -> (Request, Ask) {
+        self.sign_with(group, tenure, via, (operation, group.client().random().bytes()))
+    }
+
+    /// The same with the secret that opens its nonce.
+    pub fn sign_with(
+        &self,
+        group: &Group,
+        tenure: u32,
+        via: Option<PublicKey>,
+        asked: (Operation, Secret),
+    ) -> (Request, Ask) {
         let expires = group.guess_time().saturating_add(LIFETIME_S);
-        sign(group, tenure, via, expires, operation, self.presents)
+        sign(group, tenure, via, expires, asked, self.presents)
     }
 
     /// What to make of a frame that is not the kind that `ask` hoped for.
@@ -69,12 +80,11 @@ fn sign(
     tenure: u32,
     via: Option<PublicKey>,
     expires: Time,
-    operation: Operation,
+    (operation, secret): (Operation, Secret),
     presents: bool,
 ) -> (Request, Ask) {
     let client = group.client();
-    let (user, secret) = (client.user(), client.random().bytes());
-    let nonce = Ask::nonce_of(&secret);
+    let (user, nonce) = (client.user(), Ask::nonce_of(&secret));
     let record = group.finder().directory.record_of(tenure).filter(|_| via.is_none());
     let certificate = match presents {
         true => client.keyring().certificate().cloned().map(Box::new),
@@ -128,7 +138,8 @@ impl Question for TimeProbe {
         tenure: u32,
         via: Option<PublicKey>,
     ) -> Result<(Request, Ask), Error> {
-        Ok(sign(group, tenure, via, 0, Operation::Open(Open::default()), false))
+        let asked = (Operation::Open(Open::default()), group.client().random().bytes());
+        Ok(sign(group, tenure, via, 0, asked, false))
     }
 
     fn check(

@@ -62,7 +62,8 @@ pub struct Options {
     pub time_limit: Duration,
     /// How long it keeps trying while every server that could help refuses connections or lies.
     pub outage_limit: Duration,
-    /// An open tail gets a spot check after this long, and at random up to as long again.
+    /// An open tail gets a spot check after this long, and at random up to as long again. While a home on
+    /// another server says that all is well, it is cut to a quarter, but not below 10 s.
     pub spot_check_after: Duration,
     /// Take a hint's vouch of the last 10 s, which comes with the answer, in place of asking it. Off,
     /// a former authority can fool a newcomer for about one second after a handoff and not for ten,

@@ -8,7 +8,7 @@ use crate::question::{Question, Routing, Setback};
 use crate::{Error, Group};
 
 /// Verifies a statement that is no refusal, and takes the answer from it.
-type Read<T> = fn(Verifier<'_>, &Ask, &Signed<Statement>) -> Result<T, Lie>;
+type Read<T> = Box<dyn Fn(Verifier<'_>, &Ask, &Signed<Statement>) -> Result<T, Lie> + Send + Sync>;
 
 pub(crate) struct Query<T> {
     operation: Operation,
@@ -18,8 +18,12 @@ pub(crate) struct Query<T> {
 }
 
 impl<T> Query<T> {
-    pub fn new(operation: Operation, routing: Routing, read: Read<T>) -> Self {
-        Self { operation, routing, read, asker: Asker::default() }
+    pub fn new(
+        operation: Operation,
+        routing: Routing,
+        read: impl Fn(Verifier<'_>, &Ask, &Signed<Statement>) -> Result<T, Lie> + Send + Sync + 'static,
+    ) -> Self {
+        Self { operation, routing, read: Box::new(read), asker: Asker::default() }
     }
 }
 

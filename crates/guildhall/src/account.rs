@@ -360,6 +360,10 @@ impl Account {
                                 "server {:.12} signed two branches of the group's chain; {kept}",
                                 chain.current().server,
                             )),
+                            Evidence::Rollback { .. } => self.output.warn(format_args!(
+                                "server {:.12} took back a commit that it had signed; {kept}",
+                                incident.server,
+                            )),
                             _ => self.output.warn(format_args!(
                                 "two of the group's authorities signed different histories; {kept}"
                             )),

@@ -7,7 +7,7 @@ use futures::channel::oneshot;
 use futures::future::{BoxFuture, Shared};
 use guildhall_flow::Quotas;
 use guildhall_machine::TenureId;
-use guildhall_protocol::{Ask, Hash, PublicKey, Signed, Submit, Wanted};
+use guildhall_protocol::{Ask, GroupId, Hash, PublicKey, Signed, Statement, Submit, Wanted};
 use guildhall_serving::{Answer, Serving};
 use guildhall_tail::NextHub;
 use parking_lot::Mutex;
@@ -80,6 +80,11 @@ impl Home {
             sole_trunks,
             upstreams,
         })
+    }
+
+    /// The furthest group-wide head that this process has passed on, while it follows `group`.
+    pub fn relayed(&self, group: GroupId) -> Option<Signed<Statement>> {
+        self.upstreams.relayed(group)
     }
 
     /// Sends every reader, and the replicas that share a trunk, to another replica.

@@ -314,7 +314,9 @@ impl Home {
                 let tail = self.clone().unless_branch_is_left((id.group, record), tail);
                 Ok(one(answer).chain(ticket.keep_with(tail)).boxed())
             }
-            Operation::Heads | Operation::Homes => pass(Class::Live(user)).await.map(respond),
+            Operation::Heads | Operation::Check(_) | Operation::Homes => {
+                pass(Class::Live(user)).await.map(respond)
+            }
             Operation::HandOff { .. } => pass(Class::Control).await.map(respond),
             Operation::Read(_)
             | Operation::Members { .. }

@@ -45,7 +45,7 @@ impl Group {
     }
 
     /// Whether the owner has named no head, and so wants the group out of its source whatever that has done.
-    pub(super) fn is_taken_as_is(&self) -> bool {
+    pub fn is_taken_as_is(&self) -> bool {
         self.tenure.incoming().is_some_and(|it| it.ready.is_none())
             && self.tenure.awaited.streams.is_empty()
     }

@@ -107,6 +107,8 @@ pub enum Tag {
     Text = 82,
     /// Only an author computes it.
     TextSalt = 83,
+    HeldHeads = 84,
+    Precedents = 85,
     Appointment = 90,
     Certificate = 91,
     /// Only a user computes these three.

@@ -3,7 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 use crate::verify::check_statement;
-use crate::{Addressed, Chain, Content, Head, Past, Record, Signed, Statement, StreamId};
+use crate::{
+    Addressed, Ask, Chain, Content, Head, Past, Record, Salt, Secret, Signature, Signed, Statement,
+    StreamId, Tag, Tagged, hash,
+};
 
 /// Two things that an honest authority never both signs. Checking it needs no network.
 #[allow(missing_docs)]
@@ -18,6 +21,29 @@ pub enum Evidence {
     Branches { chain: Chain, records: [Record; 2] },
     /// The second statement has a head whose `past` has another id in the place of one of the first's.
     OtherPast { chain: Chain, statements: [Signed<Statement>; 2], past: Past },
+    /// The second statement answers `ask`, which was made after the first, with a shorter stream.
+    Rollback {
+        chain: Chain,
+        statements: [Signed<Statement>; 2],
+        ask: Box<Ask>,
+        precedents: Precedents,
+    },
+}
+
+/// Signatures that a reader held when it made an ask. Nobody can guess one, so a nonce that is derived
+/// from them proves the answer to be later, whatever its date.
+#[allow(missing_docs)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Precedents {
+    pub salt: Salt,
+    pub signatures: Vec<Signature>,
+}
+
+impl Precedents {
+    /// The secret of that ask.
+    pub fn secret(&self) -> Secret {
+        *hash(Tag::Precedents, self).0.first_chunk().expect("a hash is longer")
+    }
 }
 
 /// What checked evidence proves.
@@ -48,7 +74,8 @@ impl Evidence {
             Self::Fork { chain, .. }
             | Self::BeyondSeal { chain, .. }
             | Self::Branches { chain, .. }
-            | Self::OtherPast { chain, .. } => chain,
+            | Self::OtherPast { chain, .. }
+            | Self::Rollback { chain, .. } => chain,
         }
     }
 
@@ -83,6 +110,20 @@ impl Evidence {
                 let is_proven = second.heads.contains(&past.header.head()) && past.holds();
                 let rival = |head: &Head| is_proven && past.contradicts(head);
                 (first.commits().find(rival), [first.tenure, second.tenure])
+            }
+            Self::Rollback { statements: [first, second], ask, precedents, .. } => {
+                let is_later = precedents.signatures.contains(&first.signature)
+                    && ask.nonce == Ask::nonce_of(&precedents.secret())
+                    && second.value.request == Some(ask.digest())
+                    && first.value.tenure == second.value.tenure;
+                let (first, second) = (signed(first)?, signed(second)?);
+                let is_cut = |old: &Head| {
+                    second
+                        .heads
+                        .iter()
+                        .any(|it| it.stream == old.stream && it.position < old.position)
+                };
+                (first.commits().find(|old| is_later && is_cut(old)), [first.tenure; 2])
             }
             Self::BeyondSeal { statement, seal: Addressed { stream, entry }, .. } => {
                 let statement = signed(statement)?;

@@ -329,6 +329,8 @@ pub enum Verdict {
         #[serde(deserialize_with = "bounded::list::<{ crate::limits::OWN_SLOTS }, _, _>")]
         Vec<(u64, Hash)>,
     ),
+    /// The answer to a [`crate::Operation::Check`] that names the present heads.
+    Current,
 }
 
 /// A place in a circle, which the member can accept or decline.

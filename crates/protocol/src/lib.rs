@@ -84,7 +84,7 @@ pub use codec::{
 pub use contact::Contact;
 pub use counts::Counts;
 pub use entry::{Addressed, Class, Content, Entry, EntryHashes, Positions, Salt};
-pub use evidence::{Evidence, EvidenceError, Finding};
+pub use evidence::{Evidence, EvidenceError, Finding, Precedents};
 pub use excerpt::HeadPath;
 pub use extension::Ending;
 pub use fold::Facts;

@@ -10,7 +10,7 @@ use crate::limits::*;
 use crate::message::decode_request;
 use crate::{
     Addressed, Attestation, Certificate, ChainPart, Charter, Content, DecodeError, Delivery,
-    Endorsement, Entry, GroupId, Hash, Hint, LossOrder, Mandate, Order, PublicKey, Refusal,
+    Endorsement, Entry, GroupId, Hash, Head, Hint, LossOrder, Mandate, Order, PublicKey, Refusal,
     SealedSignatures, SecretKey, Signed, Statement, StreamId, Tag, Tick, Time, Wanted, Window,
     encode_versioned, hash,
 };
@@ -218,7 +218,7 @@ pub enum Operation {
     /// It is good for one `attempt` only, so no copy of it can begin another. With none it begins
     /// nothing, and is answered with the number to name.
     HandOff { order: Signed<Order>, target: Hint, attempt: Option<u64> },
-    /// A spot check: the heads of all the user's streams.
+    /// The heads of all the user's streams.
     Heads,
     /// The user's offers from the circles whose ids come after `after`. Served in the history lane.
     Offers { after: StreamId },
@@ -232,6 +232,17 @@ pub enum Operation {
     Own { stream: StreamId, from: u64 },
     /// A [read](Self::Read) that also proves the rows of `users`, or that they have none.
     Members { want: Want, users: Vec<PublicKey> },
+    /// A spot check: as [`Self::Heads`], unless those have [this hash](Self::check).
+    Check(Hash),
+}
+
+impl Operation {
+    /// The spot check of a reader who holds `heads`, in any order.
+    pub fn check(heads: &[Head]) -> Self {
+        let mut ids = Vec::from_iter(heads.iter().map(|head| head.id));
+        ids.sort_unstable();
+        Self::Check(hash(Tag::HeldHeads, &ids))
+    }
 }
 
 /// See [`Operation::Open`].

@@ -93,6 +93,8 @@ pub enum PeerRequest {
     Certificates { group: GroupId, chain: ChainPart, after: Option<PublicKey> },
     /// By a handoff's source, before it releases a group with many streams: some seals' signatures.
     Deposit { tenure: TenureId, attempt: u64, number: u32, deposit: guildhall_protocol::Parcel },
+    /// By the target of this order, to a home: what is the newest group-wide head that you have relayed?
+    Relayed { order: Signed<Order> },
 }
 
 #[doc(hidden)]
@@ -228,6 +230,8 @@ pub enum PeerFrame {
     MoreUnless(Head),
     /// A standby has seen the circles spent.
     Roll(guildhall_machine::Roll),
+    /// The statement of a tail's frame.
+    Relayed(Signed<guildhall_protocol::Statement>),
 }
 
 /// Where an import goes in a copy, and the room that it needs.

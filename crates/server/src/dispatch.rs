@@ -54,9 +54,11 @@ impl Handler for Server {
                 }),
                 Err(error) => one(Reply::from(error).0),
             },
-            (Route::Server, Some(caller)) => {
-                respond(self.authority.clone().answer_peer(caller, body))
-            }
+            (Route::Server, Some(caller)) => respond(self.authority.clone().answer_peer(
+                caller,
+                body,
+                move |group| self.home.relayed(group),
+            )),
             (Route::Sibling, _) => respond(async move {
                 let request: SiblingRequest = decode_versioned(&body)?;
                 in_time(request.time_left(), pin!(self.home.clone().answer_sibling(request))).await

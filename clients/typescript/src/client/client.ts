@@ -46,7 +46,10 @@ export interface Options {
   readonly name?: string;
   /** When a request is given up. The default is 20 s. */
   readonly timeLimitMs?: number;
-  /** A session makes a spot check after this and up to as long again. The default is 60 s. */
+  /**
+   * A session makes a spot check after this and up to as long again. The default is 60 s. While a home on another server
+   * says that all is well, it is cut to a quarter, but not below 10 s.
+   */
   readonly spotCheckAfterMs?: number;
   /**
    * Take a hint's vouch of the last 10 s, which comes with the answer, in place of asking it. That is the default. Off, a

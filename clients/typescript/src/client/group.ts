@@ -226,7 +226,8 @@ export class Group extends OwnerCalls {
 
   /** The proof, for `verifyEvidence`, of two branches of the chain or two histories, if one has been met. */
   get evidence(): Uint8Array | null {
-    return this.parts.directory.evidence ?? this.parts.requester.ledger.proof?.evidence ?? null;
+    const { proof, rollback } = this.parts.requester.ledger;
+    return this.parts.directory.evidence ?? proof?.evidence ?? rollback;
   }
 
   /** Finds and verifies the chain now. Every other call does so when it needs to. */

@@ -12,7 +12,9 @@ import { type Commit, headOfCommit } from "../verify/slots.js";
 import { headersIn, type VerifiedStatement, vouched } from "../verify/statement.js";
 import { encode } from "../wire/bcs.js";
 import type { Head } from "../wire/entries.js";
-import { Evidence, type Frame, type Statement } from "../wire/frames.js";
+import { Evidence, type Precedents } from "../wire/evidence.js";
+import type { Frame, Statement } from "../wire/frames.js";
+import type { Ask } from "../wire/requests.js";
 import type { Hash, Signed } from "../wire/state.js";
 import { Forked } from "./errors.js";
 import { type Held, Receipts } from "./receipts.js";
@@ -31,6 +33,8 @@ export class Ledger {
   hindsight = new Hindsight();
   /** That a signed head has a past without a head that is held, and who signed the two. */
   proof: { readonly evidence: Uint8Array; readonly tenures: readonly number[] } | null = null;
+  /** That an answer has a shorter stream than was signed before it. */
+  rollback: Uint8Array | null = null;
   private readonly heads = new Recent<string, { id: Hash; signer: number; statement: VerifiedStatement | null }>();
 
   /** Throws `Forked` if the statement, or a commit under it, contradicts what came before. */
@@ -69,14 +73,23 @@ export class Ledger {
       );
     });
     for (const { first, past } of found.sort((one, other) => other.first.value.tenure - one.first.value.tenure)) {
-      const evidence = encode(Evidence, { kind: "OtherPast", group, records, first, second, past });
-      try {
-        this.proof = { evidence, tenures: verifyEvidence(evidence).tenures };
-        return;
-      } catch (error) {
-        if (!(error instanceof Lie)) throw error;
-      }
+      const proof = proven({ kind: "OtherPast", group, records, first, second, past });
+      this.proof = proof ?? this.proof;
+      if (proof) return;
     }
+  }
+
+  /** Looks in the answer to `ask` for proof that it takes back one of the heads that were `named` in that. */
+  keepRollback(
+    { group, records }: Chain,
+    named: readonly Held[],
+    asked: { ask: Ask; precedents: Precedents },
+    frame: Frame,
+  ): void {
+    if (frame.kind !== "Snapshot") return;
+    for (const first of new Set(named.flatMap(({ statement }) => statement ?? [])))
+      this.rollback ??=
+        proven({ kind: "Rollback", group, records, first, second: frame.statement, ...asked })?.evidence ?? null;
   }
 
   /** Forgets all that was signed, since after a loss an index is used again. */
@@ -106,4 +119,20 @@ export class Ledger {
     if (kept) throw forked(kept.statement);
     if (!first) this.heads.set(name, { id, signer, statement: second });
   }
+}
+
+function proven(claim: Evidence): Ledger["proof"] {
+  const evidence = encode(Evidence, claim);
+  try {
+    return { evidence, tenures: verifyEvidence(evidence).tenures };
+  } catch (error) {
+    if (error instanceof Lie) return null;
+    throw error;
+  }
+}
+
+/** The furthest of each stream that has its statement. */
+export function furthest(held: readonly Held[]): Held[] {
+  const signed = held.filter(({ statement }) => statement).sort((one, other) => Number(one.position - other.position));
+  return [...new Map(signed.map((head) => [head.stream, head])).values()];
 }

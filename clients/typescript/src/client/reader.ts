@@ -1,12 +1,15 @@
 // Snapshots, pages and listings, each checked against the heads that the user already holds.
 
 import { check, Lie } from "../lie.js";
+import { hash } from "../rules/hashes.js";
+import { randomHex } from "../rules/keys.js";
 import { LIMITS } from "../rules/limits.js";
 import type { Row } from "../rules/map.js";
 import type { MapValues, Placed } from "../rules/placed.js";
 import { type Numbering, positionIn } from "../rules/positions.js";
 import { isForwards, mapBounds, newest, windowRange } from "../rules/window.js";
 import type { Chain } from "../verify/chain.js";
+import { secretOf } from "../verify/evidence.js";
 import { type Listing, verifyListing } from "../verify/listing.js";
 import { type Offers, verifyOffers } from "../verify/offers.js";
 import { verifySeal } from "../verify/seal.js";
@@ -14,6 +17,7 @@ import type { Commit } from "../verify/slots.js";
 import { type Snapshot, type StreamView, setAside, verifySnapshot, wantOf } from "../verify/snapshot.js";
 import type { VerifiedStatement } from "../verify/statement.js";
 import type { Head } from "../wire/entries.js";
+import type { Precedents } from "../wire/evidence.js";
 import { type Frame, type Offer, SNAPSHOT_STREAMS_MAX } from "../wire/frames.js";
 import type { Ask, MapName, Operation, Window } from "../wire/requests.js";
 import { type Hash, type Key, type Member, ZERO } from "../wire/state.js";
@@ -21,6 +25,7 @@ import { admitterTo } from "./admissions.js";
 import { GroupCursors } from "./cursors.js";
 import { CallFailed, Forked, Refused, Unreachable } from "./errors.js";
 import type { Terms, Won } from "./exchange.js";
+import { furthest } from "./ledger.js";
 import { type Overlap, pagesOf } from "./pages.js";
 import { smaller } from "./progress.js";
 import { type Held, LEFT, RECEIPTS_MAX } from "./receipts.js";
@@ -565,6 +570,17 @@ export class GroupReader {
       if (breaks !== this.requester.breaks) ({ operation, held, promised, breaks } = anchors());
       return operation;
     };
+    const tries = new Map<string, { named: Held[]; precedents: Precedents }>();
+    const secret = () => {
+      const named = furthest(
+        [...held.values(), ...promised].filter(({ stream }) => stream === (wantOf(operation)?.stream ?? stream)),
+      );
+      const signatures = [...new Set(named.flatMap(({ statement }) => statement?.signature ?? []))];
+      const precedents = { salt: randomHex(16), signatures };
+      const derived = secretOf(precedents);
+      tries.set(hash.nonce(derived).slice(0, 32), { named, precedents });
+      return derived;
+    };
     const frames = new WeakMap<Snapshot, Frame>();
     const verify = async (chain: Chain, ask: Ask, frame: Frame) => {
       try {
@@ -573,11 +589,14 @@ export class GroupReader {
         frames.set(snapshot, frame);
         return snapshot;
       } catch (error) {
-        if (isBreak(error)) ledger.keepProof(chain, held, frame);
+        if (!isBreak(error)) throw error;
+        ledger.keepProof(chain, held, frame);
+        const tried = tries.get(ask.nonce);
+        if (tried) ledger.keepRollback(chain, tried.named, { ask, precedents: tried.precedents }, frame);
         throw error;
       }
     };
-    const won = await this.requester.ask(current, verify, terms).finally(() => turn);
+    const won = await this.requester.ask(current, verify, { ...terms, secret }).finally(() => turn);
     const { chain } = won.value;
     // The tenure may have ended while the answer waited for its turn.
     if (chain.current.record !== this.requester.chain?.current.record) {

@@ -89,6 +89,11 @@ export class Requester {
     return this.user.timeLimitMs;
   }
 
+  /** Whether requests go through a home on another server than the authority. */
+  get isRelayed(): boolean {
+    return this.router.isRelayed;
+  }
+
   /** Whether answers have rested on vouches, with no home to tell of a handoff. */
   get restsOnVouches(): boolean {
     return this.router.corroboration.hasTakenVouch && !this.router.isRelayed;
@@ -107,14 +112,14 @@ export class Requester {
   async ask<T extends Answer>(
     wanted: Operation | (() => Operation),
     verify: (chain: Chain, ask: Ask, frame: Frame) => T | Promise<T>,
-    terms: Terms,
+    { secret, ...terms }: Terms & { readonly secret?: () => string },
   ): Promise<Won<Reply<T>>> {
     const make = typeof wanted === "function" ? wanted : () => wanted;
     const { kind } = make();
-    const lane = ["Open", "Heads", "Homes", "HandOff"].includes(kind) ? "live" : "history";
+    const lane = ["Open", "Heads", "Check", "Homes", "HandOff"].includes(kind) ? "live" : "history";
     for (let clockRetries = 0; ; ) {
       const won = await this.exchange<Answer & ({ value: T } | { refusal: Refusal })>(lane, terms, (via) => {
-        const { ask, request } = this.sign(make(), via, this.deadline());
+        const { ask, request } = this.sign(make(), via, this.deadline(), undefined, secret?.());
         return {
           request,
           async verify(chain, frame) {
@@ -249,11 +254,11 @@ export class Requester {
     via: Key | null,
     expires: number,
     certificate = this.user.key.credential,
+    secret = randomHex(16),
   ): { ask: Ask; request: Relayed } {
     const { key } = this.user;
     const operation = asked.kind === "Open" ? { ...asked, home: this.homeToBring(asked.joins, via) } : asked;
     // Only the home gets the secret, so an authority cannot send the ask there as the user.
-    const secret = randomHex(16);
     const nonce = hash.nonce(secret).slice(0, 32);
     const ask = { ...this.address(via), nonce, user: key.public, via, expires, operation, certificate };
     return { ask, request: { kind: "Ask", ask: key.signed(hash.ask, ask), secret } };

@@ -514,6 +514,7 @@ export class Follower {
     const { signal } = this.round;
     let coming: Promise<Frame | null> | undefined;
     for (;;) {
+      this.spotChecks.setLooksLive(this.isReachable && this.parts.requester.isRelayed);
       const checkMs = this.spotChecks.poll(this.followed, signal);
       yield* this.tellReachable();
       if (checkMs === null) return { kind: "Renew" };

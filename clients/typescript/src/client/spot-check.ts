@@ -5,7 +5,7 @@
 import { TERM_MS } from "../routing/sources.js";
 import { LIMITS } from "../rules/limits.js";
 import type { StreamState } from "../verify/snapshot.js";
-import { verifyHeads } from "../verify/statement.js";
+import { checkOf, verifyCheck } from "../verify/statement.js";
 import type { Head } from "../wire/entries.js";
 import type { Statement } from "../wire/frames.js";
 import type { Hash } from "../wire/state.js";
@@ -30,6 +30,9 @@ export class SpotChecks {
   /** Whether the authority has answered since a check last went unanswered. Nothing else shows that the tail is live. */
   isAnswered = true;
   private dueAt: number;
+  /** When one is due if the tail looks live then. */
+  private earlyAt: number;
+  private looksLive = false;
   /** The oldest, which is left the time to go around a home, and the newest. */
   private underWay: { readonly began: number; readonly own: AbortController }[] = [];
   /** What they came to, until the tail has taken note. */
@@ -47,7 +50,16 @@ export class SpotChecks {
     private readonly parts: GroupParts,
     private readonly wake: () => void,
   ) {
-    this.dueAt = this.nextDue();
+    [this.dueAt, this.earlyAt] = [this.nextDue(), this.nextEarly()];
+  }
+
+  /**
+   * Whether a home on another server says that all is well. Only that word can be false unknown to the application, so
+   * it is checked more often. In an outage that would add to the crowd, and all hear of its end at once.
+   */
+  setLooksLive(looksLive: boolean): void {
+    if (looksLive && !this.looksLive && this.earlyAt <= performance.now()) this.earlyAt = this.nextEarly();
+    this.looksLive = looksLive;
   }
 
   hasten(): void {
@@ -107,12 +119,16 @@ export class SpotChecks {
     if (this.owed && this.owed.graceMs <= 0) throw new Withheld();
     const now = performance.now();
     if (this.isReceiptLate(followed) && !this.owed && this.underWay.length === 0) this.dueAt = now;
-    if (now >= this.dueAt) {
+    if (now >= this.due) {
       // Under a long time limit, a check that is held up would never fail.
       if (now - (this.underWay[0]?.began ?? now) > GRACE_MS) this.isAnswered = false;
       void this.check(signal);
     }
-    return Math.min(this.dueAt - performance.now(), this.owed?.graceMs ?? Infinity, this.receipt?.graceMs ?? Infinity);
+    return Math.min(this.due - performance.now(), this.owed?.graceMs ?? Infinity, this.receipt?.graceMs ?? Infinity);
+  }
+
+  private get due(): number {
+    return this.looksLive && this.underWay.length === 0 ? Math.min(this.dueAt, this.earlyAt) : this.dueAt;
   }
 
   /** Says so once for each receipt. */
@@ -144,14 +160,20 @@ export class SpotChecks {
     // Each is given a moment before another joins it.
     const dueAt = this.nextDue();
     this.dueAt = Math.max(dueAt, performance.now() + LIMITS.statusPeriodMs);
+    this.earlyAt = this.nextEarly();
     const purpose = this.lapse?.isChecked ? "Check" : "FirstCheck";
     const before = [...reader.heads.values(), ...requester.ledger.receipts.all()];
-    const outcome = await requester.ask({ kind: "Heads" }, verifyHeads, { signal, purpose }).then(
+    const held = [...reader.heads.values()];
+    const answer = requester.ask(checkOf(held), (chain, ask, frame) => verifyCheck(chain, ask, held, frame), {
+      signal,
+      purpose,
+    });
+    const outcome = await answer.then(
       ({ value, hangUp }): Outcome => {
         hangUp();
         if (this.lapse) this.lapse.isChecked ||= this.lapse.at <= check.began;
         const shown = value.answer.statement.value;
-        const heads = shown.heads.filter(({ stream }) => !requester.ledger.disputed.has(stream));
+        const heads = value.answer.heads.filter(({ stream }) => !requester.ledger.disputed.has(stream));
         return { shown: { ...shown, heads }, before };
       },
       (error: unknown) => ({ error }),
@@ -161,6 +183,10 @@ export class SpotChecks {
     for (const { own } of this.underWay.splice(0, this.underWay.indexOf(check) + 1)) own.abort();
     if (this.underWay.length === 0) this.dueAt = Math.min(this.dueAt, dueAt);
     this.wake();
+  }
+
+  private nextEarly(): number {
+    return performance.now() + Math.max(GRACE_MS, this.parts.user.spotCheckAfterMs / 4) * (1 + Math.random());
   }
 
   private nextDue(): number {

@@ -2,6 +2,7 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { bytes, type Codec, joined, list, option, pair, string, struct, u32, u64, Writer } from "../wire/bcs.js";
 import { Head, Header, Unsigned } from "../wire/entries.js";
+import { Precedents } from "../wire/evidence.js";
 import { Statement, Verdict } from "../wire/frames.js";
 import { Deposit, Recall, Relisting, Residence, Unregistration, VaultList } from "../wire/keys.js";
 import {
@@ -82,6 +83,8 @@ export const hash = {
     struct({ group: Hash, tenure: u32, time: u32, request: option(Hash), root: Hash, verdicts: list(Verdict) }),
   ),
   text: tagged(82, pair(Salt, string)),
+  heldHeads: tagged(84, list(Hash)),
+  precedents: tagged(85, Precedents),
   appointment: tagged(90, pair(Key, Key)),
   certificate: tagged(91, struct({ user: Key, number: u32, key: Key })),
   recoverySeed: tagged(92, Salt),

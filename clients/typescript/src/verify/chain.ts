@@ -4,7 +4,7 @@ import { signatureHolds, signedBy } from "../rules/keys.js";
 import { fits, LIMITS } from "../rules/limits.js";
 import { isValidHint } from "../rules/link.js";
 import { encode } from "../wire/bcs.js";
-import { Evidence } from "../wire/frames.js";
+import { Evidence } from "../wire/evidence.js";
 import type { Card, CarriedBranch, ChainPart, ChainRecord, Overruling } from "../wire/records.js";
 import { type Hash, type Key, RECORD_VERSION, type Signed } from "../wire/state.js";
 import { isWeak, overrulingOf, type Provisions, settlementOf, stepOf } from "./records.js";

@@ -1,11 +1,13 @@
 import { check } from "../lie.js";
 import { entryDigest } from "../rules/entry.js";
+import { hash } from "../rules/hashes.js";
 import { signatureHolds } from "../rules/keys.js";
 import { positionIn } from "../rules/positions.js";
 import { headNamedBy, sameHead } from "../rules/tip.js";
 import { decode } from "../wire/bcs.js";
 import type { Head } from "../wire/entries.js";
-import { Evidence, type Past } from "../wire/frames.js";
+import { Evidence, type Precedents } from "../wire/evidence.js";
+import type { Past } from "../wire/frames.js";
 import type { Hash } from "../wire/state.js";
 import { Chain } from "./chain.js";
 import { contradicts, pastHolds } from "./past.js";
@@ -35,9 +37,9 @@ export function verifyEvidence(encoded: Uint8Array): Finding {
       tenures: [current.number, current.number] as const,
     });
   }
-  if (evidence.kind === "Fork" || evidence.kind === "OtherPast") {
+  if (evidence.kind !== "BeyondSeal") {
     const [first, second] = [verifyKept(chain, evidence.first), verifyKept(chain, evidence.second)];
-    const head = evidence.kind === "Fork" ? rivalled(first, second) : leftOut(first, second, evidence.past);
+    const head = contradicted(first, second, evidence);
     // Across a loss, an index is used again with nobody at fault.
     const [one, other] = [chain.tenures[first.value.tenure], chain.tenures[second.value.tenure]];
     check(head && one && one.loss === other?.loss, "NoConflict");
@@ -61,6 +63,24 @@ export function verifyEvidence(encoded: Uint8Array): Finding {
   check(head, "NoConflict");
   const position = positionIn(chain.tenures[tenure] ?? chain.current, head.position);
   return verified({ stream, position, tenures: [tenure, tenure] as const });
+}
+
+/** The secret of an ask that is made after `precedents`. */
+export function secretOf(precedents: Precedents): string {
+  return hash.precedents(precedents).slice(0, 32);
+}
+
+function contradicted(first: VerifiedStatement, second: VerifiedStatement, evidence: Evidence): Head | undefined {
+  if (evidence.kind === "OtherPast") return leftOut(first, second, evidence.past);
+  if (evidence.kind !== "Rollback") return rivalled(first, second);
+  const [{ ask, precedents }, { request, tenure, heads }] = [evidence, second.value];
+  const isLater =
+    precedents.signatures.includes(first.signature) &&
+    hash.nonce(secretOf(precedents)).startsWith(ask.nonce) &&
+    request === hash.ask(ask) &&
+    tenure === first.value.tenure;
+  const isCut = (old: Head) => heads.some(({ stream, position }) => stream === old.stream && position < old.position);
+  return vouched(first).find((old) => isLater && isCut(old));
 }
 
 function rivalled(first: VerifiedStatement, second: VerifiedStatement): Head | undefined {

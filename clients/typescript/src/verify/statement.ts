@@ -6,7 +6,7 @@ import { positionIn } from "../rules/positions.js";
 import { headNamedBy } from "../rules/tip.js";
 import type { Head, Header } from "../wire/entries.js";
 import { type Frame, type Refusal, refusalOf, type Statement, type Verdict } from "../wire/frames.js";
-import type { Ask, Submit } from "../wire/requests.js";
+import type { Ask, Operation, Submit } from "../wire/requests.js";
 import { type Hash, type Signed, ZERO } from "../wire/state.js";
 import type { Chain } from "./chain.js";
 import { type Verified, verified } from "./verified.js";
@@ -93,6 +93,27 @@ export function verifyHeads(chain: Chain, ask: Ask, frame: Frame): Verified<Answ
   const statement = verifyAnswers(chain, hash.ask(ask), frame.value);
   check(statement.value.verdicts.length === 0, "Shape");
   return verified({ statement });
+}
+
+/** The spot check of a reader who holds `heads`, in any order. */
+export function checkOf(heads: readonly Head[]): Extract<Operation, { kind: "Check" }> {
+  return { kind: "Check", value: hash.heldHeads(heads.map(({ id }) => id).sort()) };
+}
+
+/** The authority's `heads` are the `held` ones that the check named, if it says that they are current. */
+export function verifyCheck(
+  chain: Chain,
+  ask: Ask,
+  held: readonly Head[],
+  frame: Frame,
+): Verified<Answer & { heads: readonly Head[] }> {
+  check(frame.kind === "Verdicts", "Shape");
+  const statement = verifyAnswers(chain, hash.ask(ask), frame.value);
+  const [{ heads, verdicts }, { operation }] = [statement.value, ask];
+  if (verdicts.length === 0) return verified({ statement, heads });
+  check(heads.length === 0 && verdicts.length === 1 && verdicts[0]?.kind === "Current", "Shape");
+  check(operation.kind === "Check" && operation.value === checkOf(held).value, "Shape");
+  return verified({ statement, heads: held });
 }
 
 /** A decline's author is outside the circle, so its header lacks all that follows from other commits. */

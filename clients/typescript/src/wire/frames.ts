@@ -16,9 +16,9 @@ import {
   u64,
   variants,
 } from "./bcs.js";
-import { Addressed, Entry, Head, Header, Opening } from "./entries.js";
+import { Entry, Head, Header, Opening } from "./entries.js";
 import { SealedMarkers, Vault } from "./keys.js";
-import { ChainPart, ChainRecord, Hint } from "./records.js";
+import { ChainPart, Hint } from "./records.js";
 import { Hash, Invite, Key, Member, RootChange, Roots, Salt, Settings, signed, token } from "./state.js";
 
 export const Refusal = choice(
@@ -117,6 +117,7 @@ export const Verdict = variants({
   Among: { index: u32, siblings: list(Hash, 11) },
   Returns: { value: list(pair(Hash, u64), 2048) },
   Own: { value: list(pair(u64, Hash), 1024) },
+  Current: {},
 });
 export type Verdict = Infer<typeof Verdict>;
 
@@ -246,11 +247,3 @@ export const Past = struct({
   closing: list(Hash),
 });
 export type Past = Infer<typeof Past>;
-
-export const Evidence = variants({
-  Fork: { group: Hash, records: list(ChainRecord), first: statement, second: statement },
-  BeyondSeal: { group: Hash, records: list(ChainRecord), statement, seal: Addressed },
-  Branches: { group: Hash, records: list(ChainRecord), first: ChainRecord, second: ChainRecord },
-  OtherPast: { group: Hash, records: list(ChainRecord), first: statement, second: statement, past: Past },
-});
-export type Evidence = Infer<typeof Evidence>;

@@ -74,6 +74,7 @@ export const Operation = variants({
   Seal: { stream: Hash, tenure: u32 },
   Own: { stream: Hash, from: u64 },
   Members: { want: Want, users: list(Key) },
+  Check: { value: Hash },
 });
 export type Operation = Infer<typeof Operation>;
 

@@ -130,6 +130,14 @@ impl Import<'_> {
         }
     }
 
+    /// The copy once it has all that comes before this request, or `None` once it is gone.
+    pub async fn preceded(&self) -> Answer<Option<Arc<Group>>> {
+        self.until(|group, _| {
+            self.extent.runs.iter().all(|(stream, run)| run.start <= group.received(stream))
+        })
+        .await
+    }
+
     /// Whether `leader` has committed it.
     async fn deliver(&self, leader: usize, lent: Lent) -> bool {
         let replica = self.local.replica();

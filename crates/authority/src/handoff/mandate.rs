@@ -79,24 +79,48 @@ impl Authority {
             let chain = Chain::verify(group, &records).map_err(unverified)?;
             verified(&chain, terms, now)
         };
-        let (mut terms, mut missing) = (replica.host.threads.bulk(verify).await?, Vec::new());
-        // The step is not taken if the copy has passed another head meanwhile.
-        loop {
-            let copy = shard.view().unpromised_copy(&order, attempt).cloned();
-            let has_copy = copy.is_some();
-            if let Some(copy) = copy {
-                let passed = terms.heads.extract_if(.., |head| copy.must_look_up(head)).collect();
-                missing.extend(first_missing(shard, copy, passed).await?);
-            }
-            let (order, terms, missing) = (order.clone(), terms.clone(), missing.clone());
-            let step = match has_copy {
-                true => TargetStep::Demand { order, terms, missing },
-                false => TargetStep::Mandate { order, terms, missing },
+        let terms = replica.host.threads.bulk(verify).await?;
+        // The step is not taken if a copy has come meanwhile, and passed a head.
+        while !demand(shard, &order, attempt, terms.clone()).await? {
+            let step = TargetStep::Mandate {
+                order: order.clone(),
+                terms: terms.clone(),
+                missing: Vec::new(),
             };
-            let command = Command::Target { tenure, attempt, step };
-            if matches!(shard.propose(&command).await?, Outcome::Done) {
-                return Ok(Frame::Done);
+            if matches!(
+                shard.propose(&Command::Target { tenure, attempt, step }).await?,
+                Outcome::Done
+            ) {
+                break;
             }
+        }
+        Ok(Frame::Done)
+    }
+}
+
+/// Adds `terms` to the unpromised copy of this attempt, and says whether there is one.
+pub(super) async fn demand(
+    shard: &Shard,
+    order: &Order,
+    attempt: u64,
+    mut terms: Demands,
+) -> Answer<bool> {
+    let (tenure, mut missing) = (TenureId { group: order.group, number: order.tenure }, Vec::new());
+    // The step is not taken if the copy has passed another head meanwhile.
+    loop {
+        let Some(copy) = shard.view().unpromised_copy(order, attempt).cloned() else {
+            return Ok(false);
+        };
+        let passed = terms.heads.extract_if(.., |head| copy.must_look_up(head)).collect();
+        missing.extend(first_missing(shard, copy, passed).await?);
+        let step = TargetStep::Demand {
+            order: order.clone(),
+            terms: terms.clone(),
+            missing: missing.clone(),
+        };
+        if matches!(shard.propose(&Command::Target { tenure, attempt, step }).await?, Outcome::Done)
+        {
+            return Ok(true);
         }
     }
 }

@@ -22,7 +22,7 @@ use super::import::{
     Import, admit_owed, book_memory, extent_of, incoming, lack_of_memory, receiving,
 };
 use super::mandate::{await_mandate, check_admission, find_passed_heads};
-use super::remainder;
+use super::{relayed, remainder};
 use crate::rollback::WITNESS_WAIT;
 use crate::{Authority, LocalTenure};
 
@@ -85,6 +85,7 @@ pub async fn offer(
         accepted.or(view.has_activated(id).then_some(PeerFrame::Yes))
     };
     if let Some(answer) = held(&*shard.confirmed_view().await?) {
+        authority.relayed_heads.note_offer((id, attempt));
         return Ok(answer);
     }
     // Any server can ask, so the signatures, of which there may be thousands, are checked last.
@@ -209,10 +210,6 @@ pub async fn copy(
     if is_step && shard.view().groups.get(&id).is_some_and(is_damaged) {
         return Err(Problem::Unavailable.into());
     }
-    if is_late || is_step && is_unpromised(&shard.view()) {
-        heed_homes(local, attempt, WITNESS_WAIT).await?;
-        find_passed_heads(local, attempt).await?;
-    }
     let came = Instant::now();
     let is_remainder =
         matches!(then, NextStep::Ready(_)) && remainder::is_covered(&parts, &refusals);
@@ -236,6 +233,18 @@ pub async fn copy(
     let checked = came.elapsed();
     let extent = extent_of(&runs, bytes);
     let import = Import { local, source: caller, attempt, extent, then, is_remainder };
+    if is_late || is_step && is_unpromised(&shard.view()) {
+        let (heeded, shown) = tokio::join!(
+            biased;
+            heed_homes(local, attempt, WITNESS_WAIT),
+            relayed::ask_homes(&import, &runs),
+        );
+        heeded?;
+        find_passed_heads(local, attempt).await?;
+        if let Some(shown) = shown? {
+            relayed::hold_to(local, attempt, shown, &runs).await?;
+        }
+    }
     let outcome = import.land(runs.into()).await?;
     let then = import.then;
     if is_step {

@@ -8,8 +8,8 @@ use guildhall_host::{Lane, Route};
 use guildhall_protocol::limits::HINTS_MAX;
 use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{
-    Attestation, Card, Chain, Hash, Hint, Lookup, PublicKey, Relayed, Request, Signed, Statement,
-    Tenure, Time,
+    Attestation, Card, Chain, Evidence, Hash, Hint, Lookup, PublicKey, Relayed, Request, Signed,
+    Statement, Tenure, Time,
 };
 use tokio::time::timeout;
 
@@ -216,7 +216,12 @@ impl Group {
     pub(crate) fn note_incident(&self, server: PublicKey, fault: &Fault) {
         let incident = Incident { server, fault: fault.clone() };
         let incidents = &mut self.finder().incidents;
-        if !incidents.contains(&incident) {
+        // Each try brings another proof of a rollback, and one is enough.
+        let is_rollback = |fault: &Fault| matches!(fault, Fault::Forked(it) if matches!(**it, Evidence::Rollback { .. }));
+        let is_same = |it: &Incident| {
+            *it == incident || it.server == server && is_rollback(&it.fault) && is_rollback(fault)
+        };
+        if !incidents.iter().any(is_same) {
             if incidents.len() == INCIDENTS_MAX {
                 incidents.pop_front();
             }

@@ -1,16 +1,18 @@
 //! Holding each snapshot to the heads that were verified before it.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use guildhall_protocol::verify::{Lie, VerifiedSnapshot, VerifiedStream, Verifier};
 use guildhall_protocol::{
-    Addressed, Ask, Chain, Evidence, Head, Operation, Signed, Statement, StreamId, StreamSnapshot,
+    Addressed, Ask, Chain, Evidence, Head, Operation, Precedents, Secret, Signed, Statement,
+    StreamId, StreamSnapshot,
 };
 
 use crate::question::Setback;
 use crate::state::heads::{Heads, SignedHead, fork};
 use crate::state::receipts::LEFT;
-use crate::{Error, Group};
+use crate::{Error, Fault, Group};
 
 /// Statements shown at once to an authority that has lost them.
 const WITNESSES_MAX: usize = 8;
@@ -21,6 +23,7 @@ pub(crate) struct Anchors {
     /// In the order of their streams' ids.
     pub proven: Vec<SignedHead>,
     receipts: Vec<SignedHead>,
+    precedents: Precedents,
 }
 
 impl Anchors {
@@ -36,12 +39,37 @@ impl Anchors {
             Some(stream) => heads.receipts.of(stream).to_vec(),
             None => heads.receipts.all().filter(binds).cloned().collect(),
         };
-        Self { proven, receipts }
+        Self { proven, receipts, ..Self::default() }
     }
 
     /// `head` alone.
     pub fn at(head: SignedHead) -> Self {
-        Self { proven: vec![head], receipts: Vec::new() }
+        Self { proven: vec![head], ..Self::default() }
+    }
+
+    /// A secret for the ask, which proves it to be later than the furthest of each stream.
+    pub fn secret(&mut self, group: &Group) -> Secret {
+        let mut provable = Vec::from_iter(self.all().filter(|old| old.is_provable()));
+        provable.sort_by_key(|old| (old.head.stream, Reverse(old.head.position)));
+        provable.dedup_by_key(|old| old.head.stream);
+        let mut signatures = Vec::from_iter(provable.iter().map(|old| old.statement.signature));
+        signatures.dedup();
+        self.precedents = Precedents { salt: group.client().random().bytes(), signatures };
+        self.precedents.secret()
+    }
+
+    /// That the answer to `ask` takes back one of these.
+    fn rollback(&self, chain: &Chain, ask: &Ask, signed: &Signed<Statement>) -> Option<Evidence> {
+        let Precedents { signatures, .. } = &self.precedents;
+        let named =
+            self.beyond(&signed.value).filter(|old| signatures.contains(&old.statement.signature));
+        let mut proofs = named.map(|old| Evidence::Rollback {
+            chain: chain.clone(),
+            statements: [(*old.statement).clone(), signed.clone()],
+            ask: ask.clone().into(),
+            precedents: self.precedents.clone(),
+        });
+        proofs.find(|proof| proof.check().is_ok())
     }
 
     fn all(&self) -> impl Iterator<Item = &SignedHead> {
@@ -89,6 +117,12 @@ impl Anchors {
             }
             checked => checked,
         };
+        // An honest server on old disks stops once it is shown the head, so the call goes on.
+        if matches!(snapshot, Err(Lie::Rollback))
+            && let Some(proof) = self.rollback(verifier.chain, ask, &signed)
+        {
+            group.note_incident(verifier.chain.current().server, &Fault::Forked(proof.into()));
+        }
         let snapshot = snapshot.map_err(|lie| match lie {
             Lie::Rollback | Lie::Fork => self.accuse(verifier.chain, lie, &signed, parts),
             lie => lie.into(),

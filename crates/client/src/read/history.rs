@@ -138,14 +138,15 @@ impl Question for Read<'_> {
             return Err(Refusal::NoAccess.into());
         }
         let held = || Anchors::of(group, Some(self.stream));
-        let anchors = self.under.clone().map_or_else(held, Anchors::at);
+        let mut anchors = self.under.clone().map_or_else(held, Anchors::at);
         let known = anchors.proven.first().map(|anchor| anchor.head.position);
         let want = Want { stream: self.stream, known, window: self.window };
         let operation = match self.users {
             [] => Operation::Read(want),
             users => Operation::Members { want, users: users.to_vec() },
         };
-        let (request, ask) = self.asker.sign(group, tenure, via, operation);
+        let (request, ask) =
+            self.asker.sign_with(group, tenure, via, (operation, anchors.secret(group)));
         Ok((request, (ask, anchors)))
     }
 

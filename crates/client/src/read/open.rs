@@ -283,7 +283,12 @@ impl Question for Opener {
         let wants = wants.into_values().collect();
         let home = group.client().home_to_bring(&self.joins, via);
         let open = Open { joins: self.joins.clone(), wants, tail: self.tail, home };
-        let (request, ask) = self.asker.sign(group, tenure, via, Operation::Open(open));
+        let (request, ask) = self.asker.sign_with(
+            group,
+            tenure,
+            via,
+            (Operation::Open(open), anchors.secret(group)),
+        );
         Ok((request, (ask, anchors)))
     }
 

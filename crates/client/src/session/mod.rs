@@ -191,6 +191,9 @@ impl Session {
                 let reading = Reading(&mut self.unread_since);
                 self.spot_checks.compare_receipts(&self.group, tail);
                 self.spot_checks.compare_heads(tail);
+                let is_relayed =
+                    self.group.finder().is_relayed(self.group.client(), tail.connection.way);
+                self.spot_checks.set_looks_live(&self.group, is_relayed && self.is_reachable);
                 let news = tokio::select! {
                     biased;
                     // Before the tail, which a home could keep ready for good.

@@ -30,6 +30,9 @@ const GRACE: Duration = Duration::from_secs(10);
 pub(crate) struct SpotChecks {
     /// When the last one began, and how long after that the next is due.
     planned: (Instant, Duration),
+    /// When one is due if the tail [looks live](Self::set_looks_live) then.
+    early: Option<Instant>,
+    looks_live: bool,
     is_hastened: bool,
     /// The oldest, which is left the time to go around a home, and the newest, each with when it
     /// began. They run by themselves, so a slow application does not make them fail.
@@ -52,10 +55,16 @@ struct Shown {
 }
 
 impl Shown {
-    async fn ask(group: Group, before: Vec<Head>, is_first: bool) -> Result<Self, Error> {
+    async fn ask(
+        group: Group,
+        held: Vec<Head>,
+        before: Vec<Head>,
+        is_first: bool,
+    ) -> Result<Self, Error> {
+        let routing = Routing::Check { is_first };
         let mut query =
-            Query::new(Operation::Heads, Routing::Check { is_first }, |verifier, ask, signed| {
-                verifier.heads(ask, signed).map(|_| signed.value.clone())
+            Query::new(Operation::check(&held), routing, move |verifier, ask, signed| {
+                verifier.check(ask, &held, signed)
             });
         let (mut statement, disputed) = (group.exchange(&mut query).await?, group.disputed());
         statement.heads.retain(|head| !disputed.contains(&head.stream));
@@ -82,7 +91,19 @@ impl SpotChecks {
         }
         let lapse = Some(planned.0 + term);
         let timer = Box::pin(sleep(GRACE));
-        Self { planned, is_hastened, under_way, owed, lacked, is_answered: true, lapse, timer }
+        let (early, looks_live) = (Self::plan_early(group), false);
+        Self {
+            planned,
+            early,
+            looks_live,
+            is_hastened,
+            under_way,
+            owed,
+            lacked,
+            is_answered: true,
+            lapse,
+            timer,
+        }
     }
 
     /// Whether the authority has answered since a check last went unanswered. Without that,
@@ -120,6 +141,21 @@ impl SpotChecks {
         }
     }
 
+    /// Whether a home on another server says that all is well. Only that word can be false unknown to the
+    /// application, so it is checked more often. In an outage that would add to the crowd, and all
+    /// hear of its end at once.
+    pub fn set_looks_live(&mut self, group: &Group, looks_live: bool) {
+        let is_overdue = self.early.is_some_and(|due| due <= Instant::now());
+        if !std::mem::replace(&mut self.looks_live, looks_live) && looks_live && is_overdue {
+            self.early = Self::plan_early(group);
+        }
+    }
+
+    fn plan_early(group: &Group) -> Option<Instant> {
+        let least = GRACE.max(group.client().options().spot_check_after / 4);
+        Instant::now().checked_add(least.saturating_add(group.client().jitter(least)))
+    }
+
     fn plan(group: &Group) -> (Instant, Duration) {
         let least = group.client().options().spot_check_after;
         (Instant::now(), least.saturating_add(group.client().jitter(least)))
@@ -129,14 +165,17 @@ impl SpotChecks {
     fn due(&self) -> Option<Instant> {
         let (began, wait) = self.planned;
         let wait = if self.under_way.is_empty() { wait } else { wait.max(STATUS_PERIOD) };
-        began.checked_add(wait)
+        let early = self.early.filter(|_| self.looks_live && self.under_way.is_empty());
+        began.checked_add(wait).into_iter().chain(early).min()
     }
 
     fn begin(&mut self, group: &Group) {
         (self.planned, self.is_hastened) = (Self::plan(group), false);
+        self.early = Self::plan_early(group);
         let before = group.reader().heads.all().map(|it| it.head).collect();
+        let held = group.reader().heads.proven.values().map(|it| it.head).collect();
         let (check, outcome) =
-            Shown::ask(group.clone(), before, self.lapse.is_some()).remote_handle();
+            Shown::ask(group.clone(), held, before, self.lapse.is_some()).remote_handle();
         tokio::spawn(check);
         self.under_way.truncate(1);
         self.under_way.push((Instant::now(), outcome));

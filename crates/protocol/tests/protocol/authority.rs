@@ -461,7 +461,7 @@ impl Authority {
                     vec![Verdict::Homes { homes: vec![], last: Hash::ZERO }],
                 ));
             }
-            Operation::Heads => {
+            Operation::Heads | Operation::Check(_) => {
                 let is_own = |stream: &&Stream| stream.state().roster.get(&ask.user).is_some();
                 let own = self.streams.values().filter(is_own);
                 let mut heads = Vec::from_iter(own.map(|stream| stream.header().head()));

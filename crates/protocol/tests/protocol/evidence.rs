@@ -69,7 +69,27 @@ pub fn exhibits() -> Vec<(&'static str, Evidence, Result<u64, EvidenceError>)> {
     };
     let mut swapped = cut(&left);
     swapped.value.heads = vec![right.wide().header().head()];
+    let after =
+        |side: &Authority| Precedents { salt: [7; 16], signatures: vec![current(side).signature] };
+    let asked = |side: &Authority| Ask {
+        nonce: Ask::nonce_of(&after(side).secret()),
+        ..side.ask("ada", Operation::Heads).value
+    };
+    // `second` answers an ask that was made after `known`, and the evidence shows that made after `shown`.
+    let rollback = |[first, second]: [&Authority; 2], [known, shown, named]: [&Authority; 3]| {
+        let answer =
+            second.statement(Some(asked(known).digest()), current(second).value.heads, vec![]);
+        let (chain, statements) = (moved.chain.clone(), [current(first), answer]);
+        Evidence::Rollback { chain, statements, ask: asked(shown).into(), precedents: after(named) }
+    };
+    let short = early();
     vec![
+        ("a shorter history", rollback([&left, &short], [&left; 3]), Ok(EARLY)),
+        ("as long a history", rollback([&left, &left], [&left; 3]), Err(NoConflict)),
+        ("an earlier answer", rollback([&left, &short], [&short; 3]), Err(NoConflict)),
+        ("another nonce", rollback([&left, &short], [&short, &short, &left]), Err(NoConflict)),
+        ("another ask", rollback([&left, &short], [&short, &left, &left]), Err(NoConflict)),
+        ("a former tenure's answer", rollback([&moved, &short], [&moved; 3]), Err(NoConflict)),
         ("two snapshots", fork(both(&left), both(&right)), Ok(EARLY)),
         ("an excerpt and a snapshot", fork(cut(&left), both(&right)), Ok(EARLY)),
         ("an excerpt with another head", fork(cut(&left), swapped), Err(Signature)),

@@ -63,7 +63,9 @@ pub fn request(route: Route, body: &Bytes) -> Option<PeerRequest> {
 
 pub fn group(request: &PeerRequest) -> Option<GroupId> {
     match request {
-        PeerRequest::Offer { order, .. } => Some(order.value.group),
+        PeerRequest::Offer { order, .. } | PeerRequest::Relayed { order } => {
+            Some(order.value.group)
+        }
         PeerRequest::Consent { amendment, .. } => Some(amendment.value.group),
         PeerRequest::Addresses { .. } => None,
         PeerRequest::Follow { group, .. }

@@ -113,6 +113,7 @@ pub fn requests() -> Vec<Request> {
         via_home(Relayed::Ask { ask: key("ada").sign(ask), secret: [3; 16] }),
         via_home(Relayed::Submit(submit.clone())),
         Request::Ask(moved.ask("ada", Operation::Heads)),
+        Request::Ask(moved.ask("ada", Operation::check(&[]))),
         handing,
         Request::Attest(attestation().value.nonce),
         Request::Reached(attestation()),

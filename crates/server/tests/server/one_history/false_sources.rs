@@ -374,6 +374,9 @@ fn a_target_takes_no_copy_without_the_address_of_a_members_home() {
     run(async {
         let mut source = Source::new(0).await;
         source.commit("owner", source.wide(), Content::SetHome(Some(key_of("home").public())));
+        let hint = Hint { server: key_of("home").public(), addresses: vec!["nowhere:1".into()] };
+        let made_up = Content::Home { home: hint.server, contacts: vec![Contact::Hint(hint)] };
+        source.commit("tenure", source.wide(), made_up);
         source.offer().await;
         let heads = vec![source.streams[&source.wide()].0.tip().previous()];
         let heads = hash(Tag::Server, &("heads", source.chain.group(), heads));

@@ -1,9 +1,11 @@
 //! What a liar can still do: limits that `docs/promises.md` states, and
 //! the open bugs beside them.
 
-use futures::StreamExt;
-use guildhall_client::{Error, View};
-use guildhall_protocol::{Content, Frame, Policy, Refusal, Role, Setting, Status, decode_message};
+use futures::{FutureExt, StreamExt};
+use guildhall_client::{Error, Fault, View};
+use guildhall_protocol::{
+    Content, Finding, Frame, HandoffOutcome, Policy, Refusal, Role, Setting, Status, decode_message,
+};
 
 use crate::harness::*;
 use crate::stage::part;
@@ -32,14 +34,33 @@ async fn heard_past_a_muting_home(spell: Duration) -> Vec<String> {
 }
 
 #[test]
-fn a_home_cannot_make_a_busy_stream_look_idle_past_the_next_spot_check() {
-    assert_eq!(run(heard_past_a_muting_home(seconds(131))), ["news"]);
+fn a_home_cannot_make_a_busy_stream_look_idle_for_long() {
+    assert_eq!(run(heard_past_a_muting_home(seconds(43))), ["news"]);
 }
 
 #[test]
-#[should_panic(expected = "K66: the tail looks idle")]
-fn a_home_cannot_make_a_busy_stream_look_idle_for_long() {
-    assert!(run(heard_past_a_muting_home(seconds(50))) == ["news"], "K66: the tail looks idle");
+fn a_history_that_is_merely_shorter_leaves_evidence() {
+    for is_read in [false, true] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            scene.first.settle().await;
+            let before = scene.first.back_up();
+            let position = scene.say("taken back").await;
+            if is_read {
+                scene.owner.snapshot().await.unwrap();
+            }
+            scene.first.restore_as_liar(&before).await;
+
+            let group = scene.owner.client().restore(scene.owner.state());
+            group.snapshot().await.unwrap_err();
+            let findings = group.take_incidents().into_iter().filter_map(|it| match it.fault {
+                Fault::Forked(evidence) => evidence.check().ok(),
+                _ => None,
+            });
+            let expected = Finding { stream: scene.stream, position, tenures: [0, 0] };
+            assert_eq!(Vec::from_iter(findings), [expected]);
+        });
+    }
 }
 
 /// Whether the group has gone to `target`, whatever the owner was told.
@@ -102,20 +123,48 @@ fn a_target_takes_no_copy_without_a_circle_that_the_owner_last_saw_ten_minutes_a
 }
 
 #[test]
-#[should_panic(expected = "K62: the target serves without the message")]
 fn a_target_takes_no_copy_without_a_message_that_a_home_has_relayed() {
-    run(async {
-        let (scene, home, user) = resident().await;
-        let second = scene.site("second").await;
-        let mut session = user.group.resume(&View::default()).await.unwrap();
-        scene.first.settle().await;
-        let before = scene.first.back_up();
-        let receipt = user.group.send_text(scene.stream, "saved").await.unwrap();
-        reach(&mut session, scene.stream, receipt.position()).await;
-        // A liar does not heed its witness.
-        part(&scene, &scene.first, &home);
-        scene.first.restore_as_liar(&before).await;
+    for goes_on in [false, true] {
+        run(async {
+            let (scene, home, user) = resident().await;
+            let (other, second) = (scene.member().await, scene.site("second").await);
+            let mut session = user.group.resume(&View::default()).await.unwrap();
+            scene.first.settle().await;
+            let before = scene.first.back_up();
+            let receipt = user.group.send_text(scene.stream, "saved").await.unwrap();
+            reach(&mut session, scene.stream, receipt.position()).await;
+            // A liar does not heed its witness.
+            part(&scene, &scene.first, &home);
+            scene.first.restore_as_liar(&before).await;
+            if goes_on {
+                other.group.send_text(scene.stream, "in its place").await.unwrap();
+            }
 
-        assert!(!hand_off(&scene, &second).await, "K62: the target serves without the message");
+            let outcome = scene.owner.hand_off(&second.hint()).await;
+            assert_eq!(outcome, Err(Error::HandoffFailed(HandoffOutcome::CopyFailed)));
+            assert_eq!(second.status(second.leader()).groups, 0);
+            scene.owner.move_despite_loss(&second.hint()).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_home_that_is_ahead_of_each_request_for_the_promise_stops_no_handoff() {
+    run(async {
+        let (scene, _home, user) = resident().await;
+        let second = scene.site("second").await;
+        let _session = user.group.resume(&View::default()).await.unwrap();
+        let writer = scene.member().await;
+        scene.world.set_delay(ms(5), ms(40));
+        let chatter = async {
+            loop {
+                writer.group.send_text(scene.stream, "more").await.unwrap();
+            }
+        };
+        tokio::select! {
+            biased;
+            is_there = sleep(seconds(1)).then(|()| hand_off(&scene, &second)) => assert!(is_there),
+            () = chatter => {}
+        }
     });
 }

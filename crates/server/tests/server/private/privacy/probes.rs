@@ -260,6 +260,7 @@ impl Twin {
             Request::Witness { group, chain: chain.part(0, None), statement: Some(statement) },
             wire.ask(&key, Operation::Offers { after: StreamId::ZERO }),
             wire.ask(&key, Operation::Homes),
+            wire.ask(&key, Operation::check(&[])),
             wire.ask(
                 &key,
                 Operation::HandOff { order: stale, target: at.0.hint(), attempt: Some(1) },
