@@ -30,3 +30,11 @@ No server can tell a thief's entry from the moderator's own. But it can tell who
 | An heir by a moderator's kick cannot erase much for 30 days | The heir's warrant would have to show when and how the owner went, in both clients |
 
 Bans have no test, since no number of them is yet the right one. The owner can lift each, but the member comes back with a new floor, and without their role and shared circles.
+
+## Why the rest is a feature, and no broken promise
+
+Nothing was built. The promises say that a thief can act as the user until the key is replaced, and that a purge erases for good. A guard lists four limits, and each holds in both stories:
+the purges name 1,024 positions and reach back under seven days, and the circle is erased by a member whom it let in, as its heir. Its owner could have named another. Every step is signed, warranted and shown to the members.
+
+Each design above refuses something that the manual gives honest moderators, whose entries are the same bytes. The first breaks `purge --author` against an old account that has been stolen, the second `clear-raid` against raiders who have waited,
+and the third an heir's retention. All only change a number: the thief still purges and bans up to it, each day. Which number a community wants is a new rule of moderation.

@@ -1,6 +1,6 @@
 # K60: An order to hand off never ends
 
-**Later: the next authority tells an abandoned target. A source and a target that both lie are an open bug again.** See [the last section](#the-limits-again).
+**Later: the next authority tells an abandoned target. Against a source and a target that both lie, there is no fix.** See [the last section](#no-last-word-helps).
 
 **Fixed as far as anyone who knows better is heard. The rest is a [stated limit](../../docs/promises.md#nobody-who-knows-better-is-heard)**, with its tests in `crates/server/tests/server/unheard.rs`.
 A target now asks the homes again before an activation that comes over 10 s after its promise, or after a restart. Each replica notes in memory when it saw the promise, so no stored record changed, and an ordinary
@@ -112,3 +112,11 @@ It costs one call after an abort, and the usual retries to a target that never a
 
 **Both lie: open, for lack of time.** A second signature by the owner after the copy closes it only if it is also the point of no return, so that any failure after it is a declared loss. Otherwise the two get it, and then report a failure.
 That is a new record for every reader, and a handoff that stops when its command is interrupted. The expected failure is `an_absent_member_takes_no_branch_that_a_source_and_a_target_sign_from_a_failed_order`.
+
+## No last word helps
+
+The paragraph above was wrong to think that a second signature closes it. However many a handoff takes, the owner gives a last one, after which the two servers have all that an honest handoff shows its readers.
+They take it, and fall silent. If the owner can then never go elsewhere, two liars hold the group for good. If she can, by an order or by a declared loss, there are two branches.
+
+The absent member reaches only those two. They show the bytes of the world in which that handoff succeeded and the owner has been away since, which the member must accept there.
+Only a word from the owner or a third server that is newer than the request tells them apart, and to wait for one lets an absent owner or a dead hint stop the group. So this is the limit of a client that hears from nobody who knows better.

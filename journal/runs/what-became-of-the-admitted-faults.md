@@ -29,10 +29,10 @@ A reading of 0.5.0's journal and manual, by a model, listed each fault that they
 | K250, K524 | A dead copy is folded at each start | Fixed, but for logs of 0.4.0. A promised copy must stay. |
 | K522 | Full groups and long messages at 512 MiB | Run: a peak of 309 MiB. Fixed under `ulimit -d`. |
 | K794 | A stopped command holds the lock | Fixed |
-| K442 | A stolen moderator's key | Open, with designs on paper |
+| K442 | A stolen moderator's key | Argued to be a moderator's stated power, and no broken promise |
 | K55 | A backlog after a long outage | Open, not reached |
-| K63 | Readers take an entry twice | Open, with a design on paper |
-| K63 | A reader who skips misses a demotion | Open, with a design on paper |
+| K63 | Readers take an entry twice | Fixed for audits. Open for other readers, after an attempt. |
+| K63 | A reader who skips misses a demotion | Impossible, unless the reader once read that commit |
 | K52, K14 | Memory that others can take | Fixed for a target's answers. The rest is open, with no test. |
 | K57 | Allowances on a full disk | Open, not tried |
 | K84, K53 | Trunks, and turns at the disk | Fixed for one user's requests. The rest is open. |
@@ -41,7 +41,7 @@ A reading of 0.5.0's journal and manual, by a model, listed each fault that they
 | K523 | A processor quota | Open, not run. No test. |
 | K72 | Missed budgets | Open. It is speed. |
 | K1090 | Light readers' requests for names | Open, not tried |
-| K62 | A home's card is left out | Open, with a design on paper |
+| K62 | A home's card is left out | Open, after an attempt |
 | K184 | `Busy` holds TypeScript for 13 s | Open, not tried |
 | K444 | Slow mode is passed | Fixed |
 | K510 | Raiders who wait a day | Fixed for joins and messages. Open for circles, with no test. |
@@ -63,21 +63,21 @@ A reading of 0.5.0's journal and manual, by a model, listed each fault that they
 | K721 | Two reopenings share positions | Narrowed to once in 900. Open. |
 | K67 | A wrong replica signs for 12 s | Open. An earlier attempt hung servers. Still a stated limit. |
 | K63 | A puppet heir | Fixed. The choice among true members is impossible to check. |
-| K60 | A failed handoff is finished | Fixed if the successor reaches the target. Open if both lie. |
-| K62 | A source leaves commits out | Impossible where only the author knows. Open otherwise. |
+| K60 | A failed handoff is finished | Fixed if the successor reaches the target. Impossible if both lie. |
+| K62 | A source leaves commits out | Fixed for group-wide commits that a home has relayed. Impossible where only the author knows, or the circle may have been erased. |
 | K62 | A target takes an entry twice | Fixed |
 | K68 | Servers parted at the release | Fixed if a member or home reaches both |
 | K119 | `Full` weighs hidden circles | Open. No attempt was built. |
 | K65 | Time and `Busy` weigh them | Open. No attempt was built. |
 | K168 | Parcels weigh them | Fixed: three rounds of one size each, for any group |
-| K63, K331 | A right that was taken back | Impossible below a floor. Open above it. |
+| K63, K331 | A right that was taken back | Impossible below a floor, or in a commit that is skipped |
 | K432 | A stolen key and a loss | Fixed where a home answers. Open otherwise. |
 | K758 | Eight keys of a former member | Fixed |
 | K67, K124, K160 | Two clocks that start ahead | Fixed for two minutes, or with a witness. Open otherwise. |
 | K633 | A rolled-back standby | Fixed |
-| K66 | A home mutes a tail | Open, with a design on paper |
+| K66 | A home mutes a tail | Cut from 130 s to 40. Some bound must remain. |
 | K66 | A home reorders `submit` | Fixed |
-| K28 | A disputed circle | Open, with a design on paper |
+| K28 | A disputed circle | Fixed, but for a circle of the first three minutes |
 | K87, K49 | A stopped copy keeps purged text | Fixed for most messages. Open for names. |
 | K470, K442 | An emptied circle, with a standby away | Fixed for its name and topic. Argued impossible for its members. |
 | K1, K205 | A trial's disk at an upgrade | Argued impossible: both stories leave the same files |
@@ -127,7 +127,7 @@ A reading of 0.5.0's journal and manual, by a model, listed each fault that they
 | Z2, Z5 | Whether a position can have two commits | That it cannot. K6, K61, K721 and K723 are open bugs. |
 | Z3 | Whether a response shows hidden circles | That none does. K65 and K119 are open bugs. |
 | Z4 | Whether a joiner trusts a hint | Never for what is true. Nobody can know that they are current while they hear from nobody who knows better. The age of a vouch is K61. |
-| Z6 | Whether every other past leaves evidence | Not settled. A history that is merely shorter still has no portable proof. |
+| Z6 | Whether every other past leaves evidence | That it does, also one that is merely shorter (K1240), while the client has the signed head. |
 | Z7 | Whether a refused entry can be saved | Only after a source has lied, which looks like an entry that was never sent |
 | Z8 | What comes from below a floor | Also counts and seals, without which no proof links to it. Both pages now say so. |
 | Z9 | Whether a thief can act after a replacement | That they cannot. K430 is an open bug. |
