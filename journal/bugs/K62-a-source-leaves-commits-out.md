@@ -149,13 +149,14 @@ Before its promise, the target asks each replica of the homes for the furthest g
 | The owner's client asks, with the order | The homes could time the copy, and a browser cannot call them. |
 | Ask only the mandate's homes | Built first, and the test still failed. The source names those. |
 | **Also ask the homes that the copy has** | Taken: the four largest, and any in the last request, up to 32 addresses |
-| Ask at each request for the promise | In a busy group the home is always ahead. So each replica asks once. |
+| Show the very newest head | Built. In a busy group it is always ahead of the request, so a handoff amid joins asked for its promise three times. A home now shows one that is 2 to 3 s old. |
+| Ask at each request for the promise | On a slow link the home is always ahead. So each replica asks once. |
 | Refuse the second request that is behind | It may be the first one, sent again. It gets `Busy` until the source has repeated its offer. |
 
-**Cost.** A busy group with homes takes one more pass before the promise, while writes go on. One silent replica of a home adds 2 s there.
+**Cost.** If the request for the promise takes over 2 s, a busy group needs more passes, while writes go on. One silent replica of a home adds 2 s there.
 A server that holds the owner's order can learn the group-wide stream's size from a home until the chain's next record, also after a failed handoff.
 
-A home knows a head only while it has a tail of the group, and for 30 s more. Otherwise only the author knows, as above. So it is for commits after the question: they are the remainder, which a target that has promised cannot refuse without leaving the group unserved.
+A home knows a head only while it has a tail of the group, and for 30 s more. Otherwise only the author knows, as above. The last 3 s before the question stay the source's word, as does all that it commits after the promise.
 
 **Tests.** `a_target_takes_no_copy_without_a_message_that_a_home_has_relayed`, which was the expected failure, and `a_home_that_is_ahead_of_each_request_for_the_promise_stops_no_handoff`.
 

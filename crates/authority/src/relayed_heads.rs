@@ -1,6 +1,6 @@
 //! What homes have shown this replica for each copy that awaits its promise.
 //!
-//! They are asked once, since in a busy group each answer is ahead of the request that brought it about.
+//! They are asked once, since on a slow link each answer may be ahead of the request that brought it about.
 
 use std::collections::BTreeMap;
 

@@ -82,7 +82,7 @@ impl Home {
         })
     }
 
-    /// The furthest group-wide head that this process has passed on, while it follows `group`.
+    /// The furthest group-wide head that this process passed on a few seconds ago, while it follows `group`.
     pub fn relayed(&self, group: GroupId) -> Option<Signed<Statement>> {
         self.upstreams.relayed(group)
     }

@@ -1,4 +1,4 @@
-//! The home's end: the signed heads that it shows an authority when it reconnects, or a handoff's target.
+//! The home's end: the signed heads that it shows an authority when it reconnects.
 
 use std::cmp::Reverse;
 
@@ -14,41 +14,24 @@ const TIES_MAX: usize = 8;
 /// A group's streams share one log, and a server that is rolled back loses the end of that log. So
 /// if it lacks any head, it lacks the newest. Times are whole seconds, so several may be newest.
 #[derive(Clone, Debug, Default)]
-pub struct Seen {
-    newest: Vec<Signed<Statement>>,
-    group_wide: Option<Signed<Statement>>,
-}
+pub struct Seen(Vec<Signed<Statement>>);
 
 impl Seen {
     /// Takes the statement of a batch.
     pub fn note(&mut self, signed: &Signed<Statement>) {
         let new = &signed.value;
-        let reach = |it: &Statement| {
-            it.heads
-                .first()
-                .filter(|head| head.stream == it.group.stream())
-                .map(|head| (it.tenure, head.position))
-        };
-        if reach(new) > self.group_wide.as_ref().and_then(|old| reach(&old.value)) {
-            self.group_wide = Some(signed.clone());
-        }
-        if self.newest.last().is_some_and(|last| last.value.time > new.time) {
+        if self.0.last().is_some_and(|last| last.value.time > new.time) {
             return;
         }
         let stream = |statement: &Statement| statement.heads.first().map(|head| head.stream);
-        self.newest.retain(|old| old.value.time == new.time && stream(&old.value) != stream(new));
-        self.newest.drain(..self.newest.len().saturating_sub(TIES_MAX - 1));
-        self.newest.push(signed.clone());
-    }
-
-    /// The furthest of the group-wide stream, which shows nothing of any circle.
-    pub fn group_wide(&self) -> Option<&Signed<Statement>> {
-        self.group_wide.as_ref()
+        self.0.retain(|old| old.value.time == new.time && stream(&old.value) != stream(new));
+        self.0.drain(..self.0.len().saturating_sub(TIES_MAX - 1));
+        self.0.push(signed.clone());
     }
 
     /// What one opening carries of `groups`.
     pub fn newest(groups: impl Iterator<Item = Self>) -> Vec<Signed<Statement>> {
-        let mut all = Vec::from_iter(groups.flat_map(|seen| seen.newest));
+        let mut all = Vec::from_iter(groups.flat_map(|seen| seen.0));
         all.sort_by_key(|signed| Reverse(signed.value.time));
         all.truncate(SEEN_MAX);
         all

@@ -91,7 +91,7 @@ impl SpotChecks {
         }
         let lapse = Some(planned.0 + term);
         let timer = Box::pin(sleep(GRACE));
-        let (early, looks_live) = (Self::plan_early(group), false);
+        let (early, looks_live) = (None, false);
         Self {
             planned,
             early,
@@ -145,8 +145,10 @@ impl SpotChecks {
     /// application, so it is checked more often. In an outage that would add to the crowd, and all
     /// hear of its end at once.
     pub fn set_looks_live(&mut self, group: &Group, looks_live: bool) {
-        let is_overdue = self.early.is_some_and(|due| due <= Instant::now());
-        if !std::mem::replace(&mut self.looks_live, looks_live) && looks_live && is_overdue {
+        if !std::mem::replace(&mut self.looks_live, looks_live) {
+            self.early.take_if(|due| *due <= Instant::now());
+        }
+        if looks_live && self.early.is_none() {
             self.early = Self::plan_early(group);
         }
     }
@@ -171,7 +173,7 @@ impl SpotChecks {
 
     fn begin(&mut self, group: &Group) {
         (self.planned, self.is_hastened) = (Self::plan(group), false);
-        self.early = Self::plan_early(group);
+        self.early = self.looks_live.then(|| Self::plan_early(group)).flatten();
         let before = group.reader().heads.all().map(|it| it.head).collect();
         let held = group.reader().heads.proven.values().map(|it| it.head).collect();
         let (check, outcome) =

@@ -139,7 +139,17 @@ fn light_tails_keep_up_with_heads_and_settings_and_miss_no_message() {
 fn an_idle_tail_stays_open_even_if_it_is_read_in_short_or_rare_spells() {
     run(async {
         let world = Federation::new(Policy::SinceJoin).await;
-        let (_user, mut session) = world.member(true).await;
+        // A spot check would count as an attempt.
+        let (home, spot_check_after) = (Some(world.home.clone()), Duration::from_secs(240));
+        let user = world.user_with(guildhall_client::Options {
+            home,
+            spot_check_after,
+            ..Default::default()
+        });
+        user.client.register("idle").await.unwrap();
+        let mut session = user.client.join(&world.link, &View::default()).await.unwrap();
+        catch_up(&mut session).await;
+        assert!(session.is_via_home());
         for _ in 0..300 {
             assert!(timeout(Duration::from_millis(100), session.next()).await.is_err());
         }

@@ -95,7 +95,7 @@ impl EvidenceCommand {
 fn read_evidence(path: &Path) -> Outcome<Evidence> {
     let bytes = File::open(path).and_then(files::read_bytes).at("read", path)?;
     match bytes.first() {
-        Some(0..=3) => decode(&bytes).at("read", path).map_err(|failure| failure.next(ASK_SENDER)),
+        Some(0..=4) => decode(&bytes).at("read", path).map_err(|failure| failure.next(ASK_SENDER)),
         _ => store::read(path),
     }
 }

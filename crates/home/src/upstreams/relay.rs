@@ -162,6 +162,7 @@ impl Upstreams {
         if let Some(tip) = tip.as_mut().filter(|tip| tip.size() == sent.start) {
             let batch = Batch::linked(tip, route.tenure, sent)?;
             route.seen.lock().note(batch.statement());
+            route.relayed.lock().note(batch.statement());
             feed.push(batch.clone(), wakes);
             self.screens.take_batch(group, &feed, &batch, &self.cache);
         }

@@ -1,11 +1,17 @@
 //! What a liar can still do: limits that `docs/promises.md` states, and
 //! the open bugs beside them.
 
+use std::sync::Arc;
+
 use futures::{FutureExt, StreamExt};
 use guildhall_client::{Error, Fault, View};
+use guildhall_host::{Handler, Incoming, Response, Route};
 use guildhall_protocol::{
-    Content, Finding, Frame, HandoffOutcome, Policy, Refusal, Role, Setting, Status, decode_message,
+    Content, Finding, Frame, HandoffOutcome, Policy, Refusal, Request, Role, Setting, Status,
+    decode_message,
 };
+use guildhall_server::Server;
+use guildhall_server::peers::{NextStep, PeerRequest};
 
 use crate::harness::*;
 use crate::stage::part;
@@ -151,20 +157,37 @@ fn a_target_takes_no_copy_without_a_message_that_a_home_has_relayed() {
 #[test]
 fn a_home_that_is_ahead_of_each_request_for_the_promise_stops_no_handoff() {
     run(async {
-        let (scene, _home, user) = resident().await;
+        let (scene, home, user) = resident().await;
         let second = scene.site("second").await;
+        second.replicas().for_each(|it| second.node(it).serve(Arc::new(Late(second.server(it)))));
         let _session = user.group.resume(&View::default()).await.unwrap();
-        let writer = scene.member().await;
-        scene.world.set_delay(ms(5), ms(40));
+        let (writer, at_home) = (scene.member().await, home.meter());
         let chatter = async {
             loop {
                 writer.group.send_text(scene.stream, "more").await.unwrap();
+                sleep(ms(50)).await;
             }
         };
         tokio::select! {
             biased;
-            is_there = sleep(seconds(1)).then(|()| hand_off(&scene, &second)) => assert!(is_there),
+            is_there = sleep(seconds(5)).then(|()| hand_off(&scene, &second)) => assert!(is_there),
             () = chatter => {}
         }
+        let is_for_chain = |it: &Called| matches!(it.request(), Some(Request::Chain { .. }));
+        assert!(at_home.calls(is_for_chain).len() > 1, "no request was behind the home");
     });
+}
+
+/// A target that each request for the promise reaches late.
+struct Late(Arc<Server>);
+
+impl Handler for Late {
+    fn handle(self: Arc<Self>, call: Incoming) -> Response {
+        let request =
+            PeerRequest::from_bytes(&call.body).ok().filter(|_| call.route == Route::Server);
+        if !matches!(request, Some(PeerRequest::Copy { then: NextStep::Promise(_), .. })) {
+            return self.0.clone().handle(call);
+        }
+        sleep(ms(3200)).map(move |()| self.0.clone().handle(call)).flatten_stream().boxed()
+    }
 }
