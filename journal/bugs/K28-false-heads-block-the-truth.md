@@ -1,6 +1,6 @@
 # K28: false heads kept a member from the true history
 
-**Later: such a circle is read, unless it began within three minutes of the handoff.** See [the last section](#the-creations-deadline).
+**Later: such a circle is read, unless it began within minutes of the handoff.** See [the last section](#the-creations-deadline).
 
 **Outcome: the false removal is a [stated limit](../../docs/promises.md#stated-limits).** The rest is as it was written before that.
 
@@ -55,7 +55,7 @@ The expected failure is `a_member_comes_to_read_a_circle_of_which_a_former_autho
 ## The creation's deadline
 
 **The second design is built, in both libraries.** Asked for a seal that a marked circle lacks, the authority shows the stripped `Create`, as any of that circle's warrants does. The circle's id covers its deadline,
-and the former tenure has signed the group's time into its group-wide seal. If the one is over 300 s past the other, that tenure cannot have had the circle. Its heads are given up, and the user is told once. The present authority can alter neither entry.
+and the former tenure has signed one for its group-wide seal. If the one is over 300 s past the other, that tenure cannot have had the circle. Its heads are given up, and the user is told once. The present authority can alter neither entry.
 
 A wrong first idea was to go by the dates of the false statements, which needs no entry from below a floor. A liar dates those as it likes.
 
@@ -65,7 +65,7 @@ One server that is both an honest tenure's source and its target could date a ci
 **Tests.** `a_member_comes_to_read_a_circle_of_which_a_former_authority_showed_false_heads`, which was the expected failure, two in `disputes.test.ts` on either side of the 300 s, and the vector `seal entry: another stream's creation`.
 The stories of a lasting dispute now begin 20 s after the handoff, where they began after 600.
 
-**Open: the first three minutes.** Entries are signed to last 120 s, so such a creation is one that either tenure could have committed. In one world the former did, and its successor erased that and committed the entry again.
+**Open: until three minutes after the seal's deadline.** Entries are signed to last 120 s, so such a creation is one that either tenure could have committed. In one world the former did, and its successor erased that and committed the entry again.
 In the other the former's heads are false. The member gets the same bytes, so the built rule fails here, and so does any other rule of a reader's. The two other designs change what servers sign:
 
 - If no successor takes such a creation, the second world has no circle at all. The member still cannot read it, and now nobody else can.

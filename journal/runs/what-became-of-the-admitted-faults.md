@@ -77,7 +77,7 @@ A reading of 0.5.0's journal and manual, by a model, listed each fault that they
 | K633 | A rolled-back standby | Fixed |
 | K66 | A home mutes a tail | Cut from 130 s to 40. Some bound must remain. |
 | K66 | A home reorders `submit` | Fixed |
-| K28 | A disputed circle | Fixed, but for a circle of the first three minutes |
+| K28 | A disputed circle | Fixed, but for a circle of the first few minutes |
 | K87, K49 | A stopped copy keeps purged text | Fixed for most messages. Open for names. |
 | K470, K442 | An emptied circle, with a standby away | Fixed for its name and topic. Argued impossible for its members. |
 | K1, K205 | A trial's disk at an upgrade | Argued impossible: both stories leave the same files |

@@ -24,7 +24,7 @@ export interface Ending {
   readonly creation: Entry | null;
 }
 
-/** Whether the deadline is too far off for any commit up to the group-wide `seal`, which bears the group's time as its own. */
+/** Whether the deadline is too far off for any commit up to the group-wide `seal`, whose own is not before its time. */
 export function postdates({ deadline }: Entry, seal: Entry): boolean {
   return deadline > seal.deadline + LIMITS.deadlineS;
 }

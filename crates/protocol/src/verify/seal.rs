@@ -30,8 +30,8 @@ impl Verifier<'_> {
 }
 
 impl Entry {
-    /// Whether its deadline is too far off for any commit up to the group-wide `seal`, which bears
-    /// the group's time as its own deadline.
+    /// Whether its deadline is too far off for any commit up to the group-wide `seal`, whose own
+    /// deadline is at or after the group's time.
     pub fn postdates(&self, seal: &Self) -> bool {
         self.deadline > seal.deadline.saturating_add(DEADLINE_S_MAX)
     }

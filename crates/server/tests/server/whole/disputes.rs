@@ -80,7 +80,7 @@ fn a_dispute_over_one_circle_blocks_nothing_else() {
 fn a_member_comes_to_read_a_circle_of_which_a_former_authority_showed_false_heads() {
     for (lost, kept) in [(0, 0), (3, 0), (3, 3), (3, 9)] {
         run(async {
-            let (scene, _second, member, circle) = misled(seconds(200), lost, kept).await;
+            let (scene, _second, member, circle) = misled(seconds(600), lost, kept).await;
             let told = member.group.snapshot().await.map(drop);
             let blame = Err(Error::Lied { server: scene.first.key(), lie: Lie::Fork });
             assert!(told == blame || matches!(told, Err(Error::Forked(_))), "{told:?}");
