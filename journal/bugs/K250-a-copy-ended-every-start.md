@@ -22,7 +22,7 @@ If the source could not be asked and a checkpoint fell due, as for a purge, the 
 |---|---|
 | Store the runs in the checkpoint as they were logged | Loads, refills and digests would all have to carry them. |
 | Drop a copy whose source is silent when a checkpoint is due | A plain reboot of both servers would cost the handoff. |
-| **A mark on disk while that checkpoint runs** | Built, in `driver/fold_mark.rs`. The objection above has gone, since the replay now reaches the drop. |
+| **A mark on disk while that checkpoint runs** | Built, in `replica/src/fold_mark.rs`. The objection above has gone, since the replay now reaches the drop. |
 
 A start that finds the mark proposes to drop the copies that are still unfolded, and puts checkpoints off until then. So such a copy ends one start at most.
 A promised copy is never dropped, but every replica has held all of it, and room is set aside for its remainder.

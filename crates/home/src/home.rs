@@ -68,7 +68,8 @@ impl Home {
     ) -> Arc<Self> {
         let base = Arc::new(Base { serving, place, directory: Box::new(directory) });
         let upstreams = Upstreams::start(base.clone());
-        let (asking, introduced, sole_trunks) = Default::default();
+        let sole_trunks = SoleTrunks::new(base.clone(), upstreams.clone());
+        let (asking, introduced) = Default::default();
         let (dials, sibling_dials) = dials(&base);
         Arc::new(Self {
             dials,

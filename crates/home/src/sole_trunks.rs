@@ -6,8 +6,9 @@ use std::sync::Arc;
 use guildhall_protocol::{Card, GroupId, Problem, PublicKey, Signed};
 use parking_lot::Mutex;
 
-use crate::Home;
+use crate::base::Base;
 use crate::upstream::Upstream;
+use crate::upstreams::Upstreams;
 use crate::way::TrunkName;
 
 /// A user's may call this part of the addresses that a replica can at once.
@@ -19,10 +20,17 @@ struct Opened {
 }
 
 /// The trunks that no request has crossed but those of the user who had them opened.
-#[derive(Default)]
-pub(crate) struct SoleTrunks(Mutex<BTreeMap<TrunkName, Opened>>);
+pub(crate) struct SoleTrunks {
+    base: Arc<Base>,
+    upstreams: Arc<Upstreams>,
+    opened: Mutex<BTreeMap<TrunkName, Opened>>,
+}
 
-impl Home {
+impl SoleTrunks {
+    pub(crate) fn new(base: Arc<Base>, upstreams: Arc<Upstreams>) -> Self {
+        Self { base, upstreams, opened: Mutex::default() }
+    }
+
     /// The trunk that `group` crosses. `NotAllowed` if it would be a new one past the share of `user`.
     pub(crate) fn trunk_for(
         &self,
@@ -30,7 +38,7 @@ impl Home {
         group: GroupId,
         card: &Signed<Card>,
     ) -> Result<Arc<Upstream>, Problem> {
-        let (hint, mut sole) = (&card.value.hint, self.sole_trunks.0.lock());
+        let (hint, mut sole) = (&card.value.hint, self.opened.lock());
         let name = (hint.server, self.base.place.owner_of(group));
         if self.upstreams.get(name).is_none() {
             sole.retain(|name, _| self.upstreams.get(*name).is_some());

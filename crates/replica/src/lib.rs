@@ -32,9 +32,11 @@ mod directory;
 mod discards;
 mod disk;
 mod driver;
+mod fatal_copies;
 mod fitness;
 #[cfg(any(test, feature = "fuzzing"))]
 mod fixture;
+mod fold_mark;
 mod fragment;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;

@@ -15,7 +15,8 @@ use guildhall_tail::Fanout;
 
 use crate::Config;
 use crate::disk::{Calls, Contents, Pair, Stamp, Volumes};
-use crate::driver::{FoldMark, Machine};
+use crate::driver::Machine;
+use crate::fold_mark::FoldMark;
 use crate::peer::{PeerFrame, ReplicaRequest, ask_replica};
 use crate::shard::Shard;
 use crate::shard_state::ShardState;

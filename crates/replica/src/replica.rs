@@ -180,7 +180,7 @@ impl Replica {
         let shared = replica.clone();
         replica.spawn(async move { shared.memory.settle_inheritance(&shared.shards).await });
         for shard in replica.shards.clone() {
-            replica.spawn(crate::driver::give_up_fatal_copies(shard.clone()));
+            replica.spawn(crate::fatal_copies::give_up_fatal_copies(shard.clone()));
             let shared = replica.clone();
             replica.spawn(async move { shared.memory.keep_freeing(&shard).await });
         }

@@ -18,7 +18,7 @@ use crate::Config;
 use crate::checkpoints::Checkpoints;
 use crate::cuts::Cuts;
 use crate::disk::{Calls, Chores, Usage};
-use crate::driver::FoldMark;
+use crate::fold_mark::FoldMark;
 use crate::peer::Digests;
 
 /// The blocks of copies that wait for a checkpoint may take this part of the memory, in all logs.

@@ -2,7 +2,6 @@
 
 mod catch_up;
 mod deferred;
-mod fold_mark;
 #[cfg(test)]
 mod tests;
 
@@ -21,7 +20,6 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use self::deferred::Deferred;
-pub(crate) use self::fold_mark::{FoldMark, give_up_fatal_copies};
 use crate::shard_state::ShardState;
 
 /// A checkpoint is due after about this much log, or four times the last one's states, if more.

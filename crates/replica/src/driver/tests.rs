@@ -14,6 +14,7 @@ use guildhall_testhost::{World, run};
 
 use super::*;
 use crate::fixture::*;
+use crate::fold_mark::FoldMark;
 
 const NOW: Time = 1_000_000;
 
