@@ -160,8 +160,9 @@ fn an_earlier_user_is_prompted_and_their_vault_outlasts_its_home_s_disk() {
     assert!(operator.with(&phrase, &restore, Kind::Local as i32).contains("another user's"));
     assert!(operator.with(&phrase, "key saved", USAGE).contains("not this user's"));
     laptop.with(&phrase, &restore, 0);
-    laptop.with(&phrase, "key replace --all-listed", 0);
+    assert!(laptop.with(&phrase, "key replace", 8).contains("may not be whole"));
     tablet.fails("send Guild old", Kind::Refused, "has been replaced");
+    laptop.with(&phrase, "key replace --all-listed", 0);
     tablet.with(&phrase, "key restore", 0);
     tablet.ok("send Guild new");
 }
@@ -181,6 +182,8 @@ fn a_new_device_gets_past_a_home_that_has_lost_a_replacement() {
     start(&mut hearth);
     let refusal = laptop.with(&phrase, &format!("key restore {}", hearth.hint), 8);
     assert!(refusal.contains("key replace"), "{refusal}");
+    assert!(laptop.with(&phrase, "key replace", 8).contains("may not be whole"));
+    laptop.ok("send Guild first");
     laptop.with(&phrase, "key replace --all-listed", 0);
     laptop.ok("send Guild mine");
     let before = operator.column("history Guild", "kind");
