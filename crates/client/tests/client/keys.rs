@@ -51,6 +51,20 @@ async fn replace(group: &Group) -> (Group, Untold) {
 }
 
 #[test]
+fn an_account_with_no_vault_replaces_its_key_and_says_that_the_home_has_nothing() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let client = Client::new(eve(), world.environment(), world.at_home());
+        client.register("eve").await.unwrap();
+        let old = client.join(&world.link, &View::default()).await.unwrap().group().clone();
+        let (group, untold) = replace(&old).await;
+        assert_eq!(old.send_text(world.stream, "stolen").await.err(), wrong_key(1));
+        group.send_text(world.stream, "mine").await.unwrap();
+        assert_eq!(untold.home, Some(KeyError::NoAccount.into()));
+    });
+}
+
+#[test]
 fn a_recovery_key_costs_a_join_no_request() {
     run(async {
         let world = Federation::new(Policy::SinceJoin).await;

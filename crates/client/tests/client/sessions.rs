@@ -14,7 +14,7 @@ fn a_tail_goes_on_through_handoffs_and_the_loss_of_its_connection() {
     for via_home in [true, false] {
         run(async {
             let world = Federation::new(Policy::SinceJoin).await;
-            let (_user, mut session) = world.member(via_home).await;
+            let (user, mut session) = world.member(via_home).await;
             let first = head(&session, world.stream) + 1;
             let mut events = Vec::new();
             for target in [&world.second, &world.first] {
@@ -24,11 +24,12 @@ fn a_tail_goes_on_through_handoffs_and_the_loss_of_its_connection() {
             }
             assert_eq!(session.is_via_home(), via_home);
             assert_eq!(session.group().take_incidents(), []);
-            world.each_replica(&world.first, Node::kill);
-            start(&world.world, "first", 3).await;
-            // It serves only once its witness has answered.
-            world.post(1).await;
             world.each_replica(&world.home, Node::kill);
+            world.each_replica(&world.first, Node::kill);
+            // The authority waits for its witness, so the home comes back, but not for the member.
+            world.world.cut(user.node.address(), &world.home.addresses[0]);
+            start(&world.world, "home", 1).await;
+            start(&world.world, "first", 3).await;
             let last = world.post(5).await;
             events.extend(reach(&mut session, world.stream, last).await);
             assert_eq!(positions(&events, world.stream), span(first..=last));

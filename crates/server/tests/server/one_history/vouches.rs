@@ -271,6 +271,7 @@ fn a_newcomer_whom_a_former_authority_takes_in_on_its_last_vouches_hears_within_
         scene.first.restore_as_liar(&before).await;
         scene.world.heal();
         homes.iter().chain([&second]).for_each(deaf);
+        assert!(began.elapsed() < seconds(9), "the set-up has outlasted the vouches");
         while !matches!(session.next().await.unwrap(), Some(Event::Handoff(_))) {}
         assert!((10..12).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
     });
