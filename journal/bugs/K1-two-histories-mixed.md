@@ -106,3 +106,5 @@ Beside a copy or an empty replica the signs prove nothing, since that may have b
 **What remains.** A trial with no loss and no later term, as of three backups each in its own place. Each log judges by itself, so one may mix while another stays shut.
 This is not shown to be impossible: the replicas could compare their entries and checkpoints where those overlap, which has not been tried. Where they do not overlap, the disk is like one that was down for long.
 The expected failure is `histories::a_disk_of_other_earlier_data_is_kept_out_of_the_first_start`.
+
+A second reader, a model, [upheld](K205-status-blamed-the-only-whole-replica.md#the-verdict-of-a-second-reader-a-model) the argument that a trial which only extends every real log cannot be seen.

@@ -17,9 +17,15 @@ So a silent home leaves them with `Unreachable`. An authority with no web listen
 
 ## Why no client can close the rest
 
-Nobody has yet tried to refute this.
-
 - **No web listener.** A browser opens no raw connection and pins no key, so every byte between it and such an authority passes through some other server. If its home is silent and the link names no other web address, it has nobody to call.
   Only the operator can give the authority a name and a certificate.
 - **The link's server has gone.** A newcomer then knows two web addresses, and both are silent. That is K312, a group with no server left to ask, but it comes sooner: other clients can also ask the link's homes.
   So this half is open. Web addresses in the answer to `Homes` and in a new version of links would bring browsers level. That was not tried.
+
+## The verdict of a second reader, a model
+
+By reading. **No web listener: it holds for the client alone, and is refuted for the product.** A browser needs some web address that answers, which need not be the authority's.
+Any other server could carry its signed requests, as the silent home would have. Today a home carries only for its own accounts, and a link names no other web address. Those are choices.
+"Pins no key" is also too strong: WebRTC, and WebTransport with certificate hashes, reach a server that has no name.
+
+The fix for both halves is the same: web addresses of the link's homes, and a guest's passage through one, which then reads what a home reads. It is not small, and was not built. Only a group with no live web listener at any of its servers is beyond it.

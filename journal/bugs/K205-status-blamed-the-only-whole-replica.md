@@ -36,3 +36,11 @@ empty the one that was put back, or the one from a trial, and none unless exactl
 
 **Expected failure** for that: `an_upgrade_with_one_replica_behind_and_one_put_back_goes_on_from_the_third` in `crates/log/tests/log/histories.rs`, on seeds that stand for the earlier data.
 It was seen to turn with the gate's finding taken out.
+
+## The verdict of a second reader, a model
+
+By reading, for this and K1. **It holds.** Let a server stop, and copy its disks. Run one set with users, or the other as a trial that is sent the same requests. The third disk that is then offered has the same bytes in both stories, and so have the other two.
+Earlier releases wrote nothing of the machine, and cannot be made to.
+
+I tried outside evidence. A member's signed head shows which run had that member, but members need not be there during an offline upgrade, and a trial may have had some. So it could settle some cases, and not all.
+Where the logs conflict the upgrade stops and changes nothing, which is the most that the files allow.

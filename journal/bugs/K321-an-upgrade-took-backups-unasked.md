@@ -13,3 +13,10 @@ its groups unheld: later bans and purges were undone, and positions were used tw
 | **Have no default** | Built. A server of three needs `--latest` or `--backup`. It costs a word in a command that is run once. |
 
 The test is `three_backups_from_before_the_upgrade_are_served_only_on_the_operators_word` in `cli/upgrades.rs`.
+
+## The verdict of a second reader, a model
+
+It was argued that a mistaken `--latest` cannot be caught, since old files have no ticks. By reading, that is **refuted as an impossibility**. No *file* shows it, but a member who holds a later signed head does.
+And the second receipts need no detection: an upgrade runs once, so it could leave its positions at the cost of one record of each chain. Such groups have no standing order, so that takes each owner's, which the table above rejects for its price.
+
+What holds is that the lost commits cannot come back. The rest is open, as a part of K6, and nothing was built.

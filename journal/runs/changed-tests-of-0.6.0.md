@@ -57,3 +57,32 @@ Three second readers, all models, read most of the later changes. They found the
 
 No second reader has read these: the client tests' `restore_apart`, the order of faults in `a_tail_goes_on_through_handoffs…`, the confirmed silence in `reachable/moves.rs`, `is_taken_late`, `a_second_copy_takes_the_place…`,
 `damage_each_file`, `what_waits_when_a_key_is_replaced…`, and the tests that turn `asksBeforeRepeating` off.
+
+## The second reading of those
+
+A second reader, a model, read both lists against the history. The tests that it changed pass. None was tried on a planted fault.
+
+| Test | Verdict |
+|---|---|
+| `a_tail_goes_on_through_handoffs…` | It was looser: the member lost one server at a time. **Restored:** both die at once, and the home returns only for the authority. |
+| `cli/keys.rs` | **Restored.** Both tests run a plain `key replace` first, and demand exit 8 with its reason. One demands that the old key is out, and one that the new key writes. |
+| `victim()` | **Replaced** by `an_account_with_no_vault_replaces_its_key…` |
+| `vouches.rs` | Its 10 to 12 s are unchanged, and include the wait. **It now also demands** that the set-up ends before the vouches do. A write at the liar was tried too: it got a receipt, and the session then rightly reported a fork, which is another story. |
+| `restore_apart` | As strict. The cut keeps the former server wrong, so the client must find out by itself. |
+| `is_taken_late` | Stricter. Both changes remove other reasons for a refusal, and `unheard.rs` shows that it can come out true. |
+| `a_second_copy_takes_the_place…` | Rightly changed by K1030: the honest, promised copy is kept. The four liars' results are unchanged. |
+| `damage_each_file` | As strict. The manifest's copy must be mended byte for byte, and all else must be reported. |
+| `reachable/moves.rs` | Newer than 0.5.0, and its demand is unchanged. Its only witness is dead on purpose. It does not show a move with no word from the operator. |
+| `what_waits_when_a_key_is_replaced…` | As strict. A replacement now needs one server that answers, and the group under test is still paused. |
+| `asksBeforeRepeating` off | As strict for what they showed, which is now an option. The default has seeds of its own in both writers' tests. **The simulation and the apps of `checks/` do not run it.** |
+| `wrong_boots` | Not looser. It confirms silence only where it has killed the one witness. |
+
+These are looser, and were not restored.
+
+| Test | Why it stands, and the remedy |
+|---|---|
+| `cli/upgrades.rs`, `released/servers.rs` | The fixtures' servers get new ports, so their witnesses really are silent. K1025 needs a test of its own. |
+| K119's passing test | The bound follows an open bug. The expected failure beside it demands none in 100. |
+| `keptOrder` | A stop is now a right answer during a dispute, and the true history is demanded after the settlement. A server that stopped too long before that would pass. |
+| `partitions.ts`, `Partitions` | Faults strike during a settlement, so a repeat is fair: the simulation allows one, and the check 120 s. Each message must end up there once. A kept one that is listed as lost would pass. |
+| `judge/src/translate.rs` | Only entries with no text, of owners that the warrant names, are exempt. A needless one of that shape would pass. The judge should derive the grounds from its own record. |
