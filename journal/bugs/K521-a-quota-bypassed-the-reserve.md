@@ -16,3 +16,11 @@ Only the last was built. It lies in `host`, under `Disk`, so the rules for a ful
 It costs up to 512 MiB of each volume, which on tmpfs is memory. While a quota is known, each look at the room walks the directories, and a probe every 10 s syncs the file system.
 
 A snapshot keeps purged blocks, and no program can free those. `status` and the manual now say so.
+
+## The verdict of a second reader, a model
+
+By reading. **For the room it holds:** the blocks belong to the snapshot, which the server has no right to delete.
+
+**For the text it holds only if the snapshots take all three replicas before the purge.** A server that starts unattended from its disks can be started from such snapshots, and will then serve the text.
+It is refuted for every volume of *one* host, which is the usual snapshot: texts could be encrypted under keys that take two replicas to rebuild, and that a purge destroys. Keys in hardware that no snapshot takes would cover even all three.
+The price is a key for each block, and that one surviving disk could no longer be read, which breaks another promise. It was not built.
