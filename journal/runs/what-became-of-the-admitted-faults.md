@@ -9,7 +9,7 @@ A reading of 0.5.0's journal and manual, by a model, listed each fault that they
 | K611 | Two losses from one rescue | Fixed |
 | K650 | Indexes for positions | Fixed in rows. Open in signed headers. |
 | K641 | A refill with damage of its own | Fixed |
-| K57 | Many circles pause a handoff | Open, not tried |
+| K57 | Many circles pause a handoff | Open, not tried, and longer since K168's fix |
 | K57 | Changes of name, and a home's room | Open, not tried |
 | K55 | Joins far past capacity | Open, not tried. No test. |
 | K72 | Void scenarios | Open, not run again |
@@ -34,7 +34,7 @@ A reading of 0.5.0's journal and manual, by a model, listed each fault that they
 | K63 | Readers take an entry twice | Fixed for audits. Open for other readers, after an attempt. |
 | K63 | A reader who skips misses a demotion | Impossible, unless the reader once read that commit |
 | K52, K14 | Memory that others can take | Fixed for a target's answers. The rest is open, with no test. |
-| K57 | Allowances on a full disk | Open, not tried |
+| K57 | Allowances on a full disk | Fixed for leaving, up to 32,768 memberships. Open for retractions and copies. |
 | K84, K53 | Trunks, and turns at the disk | Fixed for one user's requests. The rest is open. |
 | K341 | Old machines hold their successor | Open, not reached |
 | K55 | Joins during a raid | Open. It is speed. |
@@ -44,7 +44,7 @@ A reading of 0.5.0's journal and manual, by a model, listed each fault that they
 | K62 | A home's card is left out | Open, after an attempt |
 | K184 | `Busy` holds TypeScript for 13 s | Open, not tried |
 | K444 | Slow mode is passed | Fixed |
-| K510 | Raiders who wait a day | Fixed for joins and messages. Open for circles, with no test. |
+| K510 | Raiders who wait a day | Fixed for joins, moderators' links and messages. Open for new circles. |
 | K85 | The logs are not checked daily | The manual was wrong: they are rewritten daily |
 | K150 | A link that is cut apart | Fixed. `invite list` can still show a spent link as live. |
 | K148 | Tabs on rival branches | Fixed |
@@ -67,7 +67,7 @@ A reading of 0.5.0's journal and manual, by a model, listed each fault that they
 | K62 | A source leaves commits out | Fixed for group-wide commits that a home has relayed. Impossible where only the author knows, or the circle may have been erased. |
 | K62 | A target takes an entry twice | Fixed |
 | K68 | Servers parted at the release | Fixed if a member or home reaches both |
-| K119 | `Full` weighs hidden circles | Open. No attempt was built. |
+| K119 | `Full` weighs hidden circles | Open. Two attempts were built: one still leaks, and one refuses honest use. |
 | K65 | Time and `Busy` weigh them | Open. No attempt was built. |
 | K168 | Parcels weigh them | Fixed: three rounds of one size each, for any group |
 | K63, K331 | A right that was taken back | Impossible below a floor, or in a commit that is skipped |

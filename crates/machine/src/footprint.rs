@@ -50,6 +50,7 @@ pub struct Footprint {
     /// Each one's whole footprint, and that of its circles.
     groups: OrdMap<TenureId, (u64, u64)>,
     groups_bytes: u64,
+    memberships: u64,
     /// By [`Length`].
     chains_bytes: [u64; 3],
 }
@@ -107,6 +108,8 @@ impl Footprint {
             let streams = [old, new].map(|group| group.map_or(&no_streams, |it| &it.streams));
             let mut circles = next.of_circles(id);
             for (stream, old, new) in diff(streams[0], streams[1]) {
+                let rosters = [old, new].map(|it| it.map_or(0, |it| it.state().roster.len()));
+                next.memberships = next.memberships + rosters[1] - rosters[0];
                 let [old, new] = [old, new].map(|it| it.map_or(0, |it| it.footprint()));
                 (removed, added) = (removed + old, added + new);
                 if *stream != id.group.stream() {
@@ -129,6 +132,11 @@ impl Footprint {
     /// Copies included.
     pub fn of_groups(&self) -> u64 {
         self.groups_bytes
+    }
+
+    /// How many rows the rosters of all streams have.
+    pub fn memberships(&self) -> u64 {
+        self.memberships
     }
 
     pub fn of_group(&self, id: TenureId) -> u64 {

@@ -16,6 +16,8 @@ pub struct Reading {
     pub reserve_bytes: i64,
     /// What the stores would then hold.
     pub held_bytes: i64,
+    /// What is set aside so that every member can leave.
+    pub leaves_bytes: i64,
     /// The slack and the reserve of the volume for history, if that is another.
     pub sealed: Option<(i64, i64)>,
 }
@@ -36,19 +38,27 @@ impl Peer {
     }
 }
 
-/// How far a kind of request may fill the disk, in quarters of the reserve that it leaves free.
+/// How far a kind of request may fill the disk.
 #[derive(Clone, Copy, Debug)]
 pub enum Floor {
     /// A copy stops short of the reserve, so that the groups already here never notice it.
-    Copies = 5,
-    Additions = 4,
-    Members = 3,
-    Moderators = 2,
+    Copies,
+    Additions,
+    Members,
+    Leaves,
+    Moderators,
 }
 
 impl Reading {
     pub(crate) fn room(self, floor: Floor) -> i64 {
-        self.slack_bytes - self.reserve_bytes / 4 * floor as i64
+        let (quarters, set_aside) = match floor {
+            Floor::Copies => (5, self.leaves_bytes),
+            Floor::Additions => (4, self.leaves_bytes),
+            Floor::Members => (3, self.leaves_bytes),
+            Floor::Leaves => (3, 0),
+            Floor::Moderators => (2, 0),
+        };
+        self.slack_bytes - self.reserve_bytes / 4 * quarters - set_aside
     }
 
     /// The same of the volume that history goes to.
@@ -60,8 +70,8 @@ impl Reading {
     /// Whether the server, or a group's share of it, may soon be full.
     pub(crate) fn is_low(self) -> bool {
         let history = self.for_history();
-        self.slack_bytes < LOW_RESERVES * self.reserve_bytes
-            || history.slack_bytes
+        self.slack_bytes - self.leaves_bytes < LOW_RESERVES * self.reserve_bytes
+            || history.slack_bytes - self.leaves_bytes
                 < LOW_RESERVES * history.reserve_bytes + self.held_bytes / SCARCE_DIVISOR
     }
 

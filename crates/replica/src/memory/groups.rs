@@ -45,6 +45,7 @@ pub(super) enum Growth {
 /// Where a command writes.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Scope {
+    /// There alone, but for joins of circles by the invites of that stream's moderators.
     GroupWide,
     AnyStream,
 }
@@ -75,11 +76,14 @@ impl Growth {
     }
 }
 
+fn moderates(group: &Group, user: &PublicKey) -> bool {
+    group.member(user).is_some_and(|it| it.role >= Role::Moderator)
+}
+
 /// Whether a removal could be one of a flood that is sent only to be refused, and so remembered.
 fn may_be_idle(group: &Group, Addressed { stream, entry }: &Addressed) -> bool {
-    let is_moderator = group.member(&entry.author).is_some_and(|it| it.role >= Role::Moderator);
     let leaves_group = entry.content == Content::Leave && *stream == group.id().group.stream();
-    !is_moderator && !leaves_group
+    !moderates(group, &entry.author) && !leaves_group
 }
 
 impl Memory {
@@ -119,8 +123,13 @@ impl Memory {
         let Some(growth) = entries.clone().filter_map(growth).min() else {
             return Ok(None);
         };
-        let is_group_wide = entries.clone().all(|it| it.stream == group.id().group.stream());
-        let scope = if is_group_wide { Scope::GroupWide } else { Scope::AnyStream };
+        let is_moderated = |it: &Addressed| {
+            it.stream == group.id().group.stream()
+                || matches!(it.entry.content, Content::Join { .. })
+                    && group.sponsor(it, writes, time).is_some_and(|maker| moderates(group, &maker))
+        };
+        let scope =
+            if entries.clone().all(is_moderated) { Scope::GroupWide } else { Scope::AnyStream };
         let bytes = entries.map(|it| footprint::of_entry(&it.entry.content)).sum();
         self.book_for(Claim::Group(group.id(), growth, scope), bytes).await.map(Some)
     }

@@ -3,8 +3,9 @@
 //! Room is judged before a command is proposed, never in the machine, and by the second roomiest
 //! replica. Whatever only adds stops at the reserve. What removes may enter it, within an allowance
 //! for its author and down to a floor for their role. The server's own commands always pass.
-//! A group's additions also stop at [its share](shares).
+//! A group's additions also stop at [its share](shares), and [leaves] have room of their own.
 
+mod leaves;
 mod shares;
 mod watch;
 
@@ -62,6 +63,7 @@ struct State {
     /// What each author has put in the reserve through this replica, since the server filled.
     spent: HashMap<(GroupId, PublicKey), i64>,
     shares: HashMap<GroupId, shares::Share>,
+    leaves: leaves::Leaves,
     was_full: bool,
 }
 
@@ -196,7 +198,9 @@ impl Space {
             return self.book(Floor::Additions, bytes()).await.map(Some);
         }
         for write in writes {
-            self.admit_member(group, write.addressed.entry.author, size(write))?;
+            if !self.admits_leave(group, write) {
+                self.admit_member(group, write.addressed.entry.author, size(write))?;
+            }
         }
         Ok(None)
     }

@@ -7,7 +7,7 @@ use futures::future::select_all;
 use guildhall_flow::UPKEEP_PERIOD;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::Space;
+use super::{Space, leaves};
 use crate::disk::{Floor, Peer, Reading, Stamp, Volumes};
 use crate::peer::{PeerFrame, ReplicaRequest, ask_replica};
 use crate::shard::Shard;
@@ -41,7 +41,9 @@ pub fn measure(volumes: &Volumes, shards: &[Shard]) -> io::Result<(Reading, u64)
     }
     let (reserve_bytes, held_bytes) = (volume.reserve_bytes, stored + unsaved);
     let sealed = sealed.map(|it| (it.free_bytes - unsaved, it.reserve_bytes));
-    Ok((Reading { slack_bytes, reserve_bytes, held_bytes, sealed }, applied))
+    let memberships: u64 = shards.iter().map(|it| it.state.footprint().memberships()).sum();
+    let leaves_bytes = leaves::set_aside(memberships, reserve_bytes);
+    Ok((Reading { slack_bytes, reserve_bytes, held_bytes, leaves_bytes, sealed }, applied))
 }
 
 /// Finds a disk that has gone read-only, although nothing may be due there for days. Blocks.
@@ -117,6 +119,7 @@ impl Space {
             _ => {}
         }
         if !is_full {
+            state.leaves.clear();
             let is_past_share =
                 |group| state.shares.get(&group).is_some_and(|it| it.kept() > history_room);
             state.spent.retain(|(group, _), _| is_past_share(*group));

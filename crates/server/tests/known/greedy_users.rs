@@ -35,37 +35,6 @@ fn a_ban_and_a_purge_give_back_the_room_that_a_members_names_took() {
     });
 }
 
-#[test]
-#[should_panic(expected = "K57: a crowd has used up the room for leaving")]
-fn a_member_can_leave_a_full_server_whatever_a_crowd_has_removed() {
-    run(async {
-        let scene = scene_on_disks_of(16).await;
-        let (first, last) = (scene.member().await, scene.member().await);
-        let mut crowd = Vec::new();
-        for _ in 0..300 {
-            crowd.push(scene.member().await);
-        }
-        let say = async || scene.owner.send_text(scene.stream, &"x".repeat(60_000)).await.is_ok();
-        while say().await {
-            while say().await {}
-            sleep(seconds(10)).await;
-        }
-        assert!(scene.first.status(0).disk.is_full);
-        first.group.leave(scene.stream).await.unwrap();
-        let wire = scene.wire(None);
-        for user in &crowd {
-            for replica in scene.first.replicas() {
-                let ranges =
-                    Vec::from_iter((0..256).map(|it| (1 << 30) + 2 * it..(1 << 30) + 2 * it + 1));
-                let entry = wire.entry(&user.key, scene.stream, Content::Purge { ranges });
-                wire.call((&scene.first, replica), &wire.submit(vec![entry])).await;
-            }
-        }
-        let left = last.group.leave(scene.stream).await.map_err(|it| it.to_string());
-        assert!(left.is_ok(), "K57: a crowd has used up the room for leaving: {left:?}");
-    });
-}
-
 /// A writer's longest wait during a handoff, once so many members have each made and left 1,000
 /// circles. Signing takes no simulated time, so a slow link stands for the cost of a seal.
 async fn longest_wait_in_a_handoff(makers: usize) -> Duration {

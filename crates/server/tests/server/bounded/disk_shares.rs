@@ -112,3 +112,41 @@ fn a_group_with_half_of_the_disk_outlasts_a_smaller_ones_flood() {
         assert!(full.iter().all(|it| it.group == other.id() && it.share == "disk"));
     });
 }
+
+#[test]
+fn a_member_can_leave_a_full_server_whatever_a_crowd_has_removed() {
+    run(async {
+        let scene = scene_on_disks_of(16).await;
+        let (first, last) = (scene.member().await, scene.member().await);
+        let mut crowd = Vec::new();
+        for _ in 0..300 {
+            crowd.push(scene.member().await);
+        }
+        let say = async || scene.owner.send_text(scene.stream, &"x".repeat(60_000)).await.is_ok();
+        while say().await {
+            while say().await {}
+            sleep(seconds(10)).await;
+        }
+        assert!(scene.first.status(0).disk.is_full);
+        first.group.leave(scene.stream).await.unwrap();
+        let wire = scene.wire(None);
+        for user in &crowd {
+            for replica in scene.first.replicas() {
+                let ranges =
+                    Vec::from_iter((0..256).map(|it| (1 << 30) + 2 * it..(1 << 30) + 2 * it + 1));
+                let entry = wire.entry(&user.key, scene.stream, Content::Purge { ranges });
+                wire.call((&scene.first, replica), &wire.submit(vec![entry])).await;
+            }
+        }
+        for user in crowd.iter().cycle().take(4 * crowd.len()) {
+            for replica in scene.first.replicas() {
+                let mut leave = wire.entry(&user.key, scene.stream, Content::Leave);
+                leave.entry.annex.turn = Some(99);
+                leave.entry = leave.entry.signed(&user.key, wire.group, scene.stream);
+                wire.call((&scene.first, replica), &wire.submit(vec![leave])).await;
+            }
+        }
+        let left = last.group.leave(scene.stream).await.map_err(|it| it.to_string());
+        assert!(left.is_ok(), "K57: a crowd has used up the room for leaving: {left:?}");
+    });
+}

@@ -144,6 +144,37 @@ fn members_who_fill_their_circles_keep_nobody_from_joining_or_talking() {
 }
 
 #[test]
+fn a_moderators_link_to_circles_works_although_members_have_filled_theirs() {
+    lift_quotas();
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        shrink(&scene.first, 16 * MIB).await;
+        let (other, raider) = (other_group(&scene).await, scene.member().await);
+        let den = raider.group.create_circle("den", Policy::Full).await.unwrap();
+        let to_den = raider.group.invite(&[den], HOUR, None).await.unwrap();
+        let mut streams = vec![scene.stream];
+        for _ in 0..8 {
+            streams.push(scene.circle(&[]).await);
+        }
+        let link = scene.owner.invite(&streams, HOUR, None).await.unwrap();
+        for _ in 0..2 {
+            sleep(seconds(200)).await;
+            circles_until_full(&scene, &raider).await;
+        }
+        let guest = scene.user().group;
+        guest.join(&link, &View::default()).await.unwrap();
+        guest.send_text(streams[8], "let in").await.unwrap();
+        assert!(is_full(&guest.join(&to_den, &View::default()).await));
+        let mut joined = 0;
+        while !is_full(&scene.user().group.join(&link, &View::default()).await) {
+            joined += 1;
+            assert!(joined < 500, "any number of joins is taken");
+        }
+        other.create_circle("others still grow", Policy::Full).await.unwrap();
+    });
+}
+
+#[test]
 fn bans_of_nobody_and_last_blocks_count_but_a_removal_is_never_refused() {
     lift_quotas();
     run(async {
@@ -449,4 +480,19 @@ async fn circles_until_full(scene: &Scene, maker: &User) -> u32 {
         made += 1;
     }
     made
+}
+
+/// With no quotas, one key stands for many that have waited a day.
+#[test]
+#[should_panic(expected = "K510: others' circles kept a member from making one")]
+fn a_member_can_make_a_circle_whatever_others_have_made() {
+    lift_quotas();
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        shrink(&scene.first, 2 * MIB).await;
+        let (member, raider) = (scene.member().await, scene.member().await);
+        assert!(circles_until_full(&scene, &raider).await > 0);
+        let made = member.group.create_circle("first", Policy::Full).await;
+        assert!(!is_full(&made), "K510: others' circles kept a member from making one");
+    });
 }

@@ -1,12 +1,14 @@
-//! Expected failures: what a handoff and a shared limit show of hidden circles.
+//! Expected failures: what a handoff, a shared limit and a kept copy show of hidden circles.
 
 use futures::StreamExt;
 use futures::future::join_all;
 use guildhall_host::{Handler, Incoming, Route};
-use guildhall_protocol::{Frame, Policy, Problem};
+use guildhall_protocol::{CopyChoice, Frame, Policy, Problem, Request};
 use guildhall_testhost::Uplink;
 
 use crate::harness::*;
+use crate::saved::standbys::Guarded;
+use crate::stage::part;
 
 /// How long the owner waits for a handoff at 10 Mbit/s, if a circle that they are not in has so many messages.
 async fn handoff_time(messages: usize) -> Duration {
@@ -65,4 +67,29 @@ fn no_refusal_shows_that_a_hidden_circle_has_filled_a_queue() {
     lift_quotas();
     assert!(!run(is_refused_behind(0)));
     assert!(!run(is_refused_behind(1200)), "K65: `Busy` showed a hidden circle's writes");
+}
+
+#[test]
+#[should_panic(expected = "K1104: the owner told that a hidden circle had lost commits")]
+fn a_former_server_answers_the_owner_alike_whatever_a_hidden_circle_has_lost() {
+    let [without, with] = [false, true].map(|has_circle| {
+        run(async {
+            let Guarded { scene, standby, member, .. } = &Guarded::new().await;
+            sleep(seconds(12)).await;
+            part(scene, &scene.first, standby);
+            if has_circle {
+                member.group.create_circle("hidden", Policy::Full).await.unwrap();
+            }
+            scene.owner.rescue(None).await.unwrap();
+            scene.world.heal();
+            sleep(seconds(90)).await;
+            let chain = scene.owner.chain().unwrap();
+            let order = key_of("owner").sign(chain.loss_order(scene.first.key()));
+            let (chain, choice) = (chain.part(0, None), CopyChoice::Named);
+            let request = Request::Reopen { chain, order, cosignature: None, choice };
+            scene.wire(None).call((&scene.first, 0), &request).await
+                == Frame::Problem(Problem::NotAllowed)
+        })
+    });
+    assert!(without == with, "K1104: the owner told that a hidden circle had lost commits");
 }
