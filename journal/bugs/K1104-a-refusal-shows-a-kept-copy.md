@@ -11,3 +11,7 @@
 **What stays.** Whoever has the owner key can tell whether a former server, or an overruled standby, has a copy, since the group can be ordered to go on from it.
 
 **Test.** `no_refused_order_shows_whether_a_former_standby_keeps_a_copy`, seen to fail without the fix.
+
+**The rest is open, and nothing was built for it.** The owner's order to go on from a former server succeeds if that has kept its copy, and gets `NotAllowed` if not. The two can be made alike in two ways.
+To keep no copy for hidden commits loses saved ones that could be recovered. To keep every copy until its operator drops it breaks the promise that a copy with nothing more is erased.
+An order that succeeds declares a public loss. By reading, one that asks for the newest copy may tell as much without that, which could be closed. The expected failure is in `private/weighing.rs`.

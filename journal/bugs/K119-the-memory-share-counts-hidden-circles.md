@@ -52,3 +52,22 @@ To reserve each member's allowance at the join would, by calculation, admit abou
 
 Two tests were replaced. The fragile one's claim, that she never sees a circle go, is false, and is now an expected failure over 100 rounds. `a_member_cannot_keep_the_group_within_one_circle_of_its_limit` keeps what the edges do give, over 16 rounds.
 The test of quotas now tries three of them, beside up to 20 members who have each used up theirs, and demands the exact count and answer.
+
+## Two attempts, built and not kept
+
+Both gave the group-wide stream a fixed share of the disk, and charged what is written in circles to its writer. Each replica counted in memory, which is enough to try the rule. They ran on real processes, once each.
+In a variant of the case `limits/17`, each of 40 keys floods a circle of its own.
+
+| A writer's share of the half that circles have | What fitted with nothing hidden, and beside a hidden circle | Control | Verdict |
+|---|---|---|---|
+| An eighth, so that only the whole disk is shared | 258.5 and 234.7 MB, beside 24 MB | 256.7 twice | Leaks as before: a few keys reach the whole disk. |
+| A sixteenth, divided by the joins and other lasting entries so far. That sums to less than the half for five million joins. | 38.0 and 38.0 MB, beside 4.8 MB | 38.0 twice | Closes the leak, and refuses honest use. |
+
+With the second, `limits/17` cannot set up: the owner, alone on an empty disk of 600 MiB, gets `Full` before her circle has 24 MB.
+By calculation each of 60,000 members would have 50 kB in circles on 100 GB, and a raid's joins would shrink that for good. That is worse than the bug.
+
+The first passed the unchanged case, but by chance: `Full` still came from the whole disk, and its control failed. That control also fails with no change, by 67.8 against 52.4 MB, so one run of the case proves little.
+
+**Why no rule does much better.** Let a key be granted *a* bytes in its circles while all others are silent. If no answer depends on hidden circles, it is granted them whatever the others have written in theirs.
+All may use theirs, and what is saved stays when its writer leaves. So the grants of all keys that have ever joined must fit the disk together, and keys cost nothing: either joins end for good, or grants tend to nothing.
+For memory, 60,000 members who may each be in 1,024 circles would need 21 GB set aside. So hiding, open joins and useful circles cannot all be had on a finite server. Nobody has tried to refute this yet, and the bug stays open.

@@ -33,3 +33,10 @@ about a fortieth of the memory is left for joins, by calculation some 20,000 at 
 **Cost.** A group that is flooded both with circles and with joins leaves others about 1/32 of the memory, where it left 1/16, so foundings may stop. Joins on top of full circles can silence those circles.
 
 **Left.** A link that also names circles is one request, and is refused with them. Honest members cannot make circles until the raiders are banned, which is [K119](K119-the-memory-share-counts-hidden-circles.md)'s shared pool.
+
+## Links that name circles
+
+A join of a circle by an invite of one of the group's moderators now has the room of a group-wide join, since they control both. `a_moderators_link_to_circles_works_although_members_have_filled_theirs` was seen to fail without it.
+The cost is that a raid by such a link uses up the room for joins sooner. A link with a dead invite, or a plain member's, is still refused with the circles.
+
+That nobody can make a circle meanwhile is open, with the expected failure `a_member_can_make_a_circle_whatever_others_have_made`. Shares for each member were tried for the disk, under [K119](K119-the-memory-share-counts-hidden-circles.md#two-attempts-built-and-not-kept).

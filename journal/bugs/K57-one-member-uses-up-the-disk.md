@@ -117,3 +117,15 @@ Each of 300 members sends each replica one purge that is refused, and another th
 The fix would be to set aside the room for a leave at each join, so that the reserve grows with the rosters. It was not tried.
 
 A handoff's copy is still charged to no share, and has no test.
+
+## Room for leaving
+
+**Fixed for leaves.** Each row of a roster now has 8 KiB set aside, which additions and plain members' other removals leave free. Once those have used up their room, each replica takes two leaves for a row: one with the right turn, and one without.
+
+**Wrong turn.** At first a row had one entry. The test still failed, because a client first asks for its turn with a leave that is refused.
+
+**Cost.** A server is full that much sooner, by at most half a reserve, so 256 MiB. Past 32,768 memberships, or fewer on a disk under 2 GiB, the rows share that, and a crowd of that size can still use it up.
+
+**Test.** The expected failure is now an ordinary test in `bounded/disk_shares.rs`, and its crowd also sends leaves that are refused.
+
+A crowd can still keep others from retracting on a full disk. That, a copy's share and a home's room were not tried.

@@ -63,3 +63,15 @@ By a model that did not write the argument.
 ## Open again
 
 A handoff's duration and `Busy` from a shared limit are open bugs, and no limits. **No fix has been built, for lack of time.** The first has an expected failure in `crates/server/tests/server/private/weighing.rs`, and the second has no test.
+
+## The argument, for a second reader
+
+Nothing was built. Take two worlds that differ only in what hidden circles hold or are sent, and ask that a member gets the same answers at the same times.
+
+- **Time under load.** Each server has a load at which it delays or refuses. Members can send that much to hidden circles. For one's own request to fare alike in both worlds, it needs capacity that no other member can use, whether or not they are online.
+  With 60,000 members that is 1/60,000 of the server each, and any one of 250 circles must take 2,000 commits a second. A share for the group-wide stream alone does not do, since anyone can probe from a circle of their own.
+- **`Busy`.** It is the same fact, said early. A queue is finite, so a server that never says `Busy` must leave the request unanswered, which shows as much. A place for each member costs 3.7 GiB for 60,000 messages of 64 KiB, and turns the refusal into a wait.
+- **A handoff's duration.** The target cannot serve a circle before its bytes have crossed. So the quiet world must wait as long as the largest that the server allows: 2.2 hours for a terabyte at 1 Gbit/s. That is a price, and no impossibility.
+  To serve the visible streams first would put one group under two authorities, where a ban must be atomic over all its streams.
+
+`Busy` now has an expected failure, in `private/weighing.rs`.
