@@ -492,7 +492,8 @@ fn a_member_can_make_a_circle_whatever_others_have_made() {
         shrink(&scene.first, 2 * MIB).await;
         let (member, raider) = (scene.member().await, scene.member().await);
         assert!(circles_until_full(&scene, &raider).await > 0);
-        let made = member.group.create_circle("first", Policy::Full).await;
-        assert!(!is_full(&made), "K510: others' circles kept a member from making one");
+        // At the same replica, since each draws its own edge.
+        let made = circles_until_full(&scene, &member).await;
+        assert!(made > 0, "K510: others' circles kept a member from making one");
     });
 }
