@@ -8,7 +8,6 @@ use guildhall_protocol::{
     Content, Entry, Hash, Parcel, PublicKey, Salt, SecretKey, Signature, StreamId, Tag, Time,
     decode, encode, hash,
 };
-use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::history::Stream;
@@ -17,9 +16,6 @@ use crate::{Group, Outcome, Phase, TenureId, View};
 /// The streams of one deposit, which takes 16 KiB. Deposits are numbered in the order of their streams.
 pub const DEPOSIT_STREAMS: usize = 256;
 pub const DEPOSIT_BYTES_MAX: usize = (DEPOSIT_STREAMS + 1) * size_of::<Signature>();
-
-/// Those of a log's ready copies, by their numbers.
-pub type Deposits = OrdMap<(TenureId, u32), Parcel>;
 
 /// With the final heads, this fixes the entry of every seal.
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -98,7 +98,7 @@ pub use command::{
 pub use contain::Undo;
 pub use cuts::BACKLOG_BYTES_MAX;
 pub use dating::{Dating, MISDATED_MAX, Misdated};
-pub use deposits::{DEPOSIT_BYTES_MAX, Deposits, Release, Sealing};
+pub use deposits::{DEPOSIT_BYTES_MAX, Release, Sealing};
 pub use diff::diff;
 pub use digest::{Digest, period};
 pub use directory::{Accounts, Directory, Known};
@@ -122,5 +122,5 @@ pub use signed_loss::{StoredLoss, StoredLosses};
 pub use ticks::{Ticks, Witnessed};
 pub use update::Update;
 pub use vaults::Vaults;
-pub use view::{Changes, View};
+pub use view::{Changes, Deposits, View};
 pub use waits::Wait;

@@ -3,11 +3,14 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use guildhall_protocol::{GroupId, PublicKey, StreamId, Time};
+use guildhall_protocol::{GroupId, Parcel, PublicKey, StreamId, Time};
 use imbl::OrdMap;
 
 use super::{Accounts, Directory, Group, Known, Mandates, Outcome, Phase, TenureId, Ticks, diff};
 use crate::history::Stream;
+
+/// The encrypted signatures of seals that a log's ready copies hold, by their numbers.
+pub type Deposits = OrdMap<(TenureId, u32), Parcel>;
 
 /// Cloning is cheap. A reader that keeps to one view sees one atomic cut.
 #[derive(Clone, Debug, Default)]
@@ -23,7 +26,7 @@ pub struct View {
     /// The latest tenure and attempt that each group has offered this server.
     pub offers: OrdMap<GroupId, (u32, u64)>,
     pub mandates: Mandates,
-    pub deposits: crate::Deposits,
+    pub deposits: Deposits,
     pub stored_losses: crate::StoredLosses,
     /// Only the first log has any.
     pub accounts: Arc<Accounts>,
