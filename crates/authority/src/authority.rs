@@ -45,6 +45,8 @@ pub struct Authority {
     pub(crate) own_vouches: Mutex<BTreeMap<Hint, OwnVouch>>,
     /// The witnesses that this replica has asked for a vouch in vain.
     pub(crate) silences: Recent,
+    /// Those that have answered only that they speak another wire version.
+    pub(crate) mismatches: Recent,
     /// Since when other servers' polls can be answered.
     pub(crate) listens_since: OnceLock<Instant>,
     pub(crate) promises: Promises,
@@ -77,6 +79,7 @@ impl Authority {
             vouches: Vouches::default(),
             own_vouches: Mutex::default(),
             silences: Recent::new(SILENCE_KEPT),
+            mismatches: Recent::new(SILENCE_KEPT),
             listens_since: OnceLock::new(),
             promises: Promises::default(),
             relayed_heads: RelayedHeads::default(),

@@ -13,6 +13,7 @@ use guildhall_protocol::{
 use guildhall_replica::{Answer, BATCH_CLAIMS, COMMAND_BYTES, Floor, Load, Shard, bad_request};
 use guildhall_trunk::SEEN_MAX;
 
+use crate::rollback::{hold_all, shows_lost_handoff};
 use crate::{Authority, handoff};
 
 impl Authority {
@@ -88,6 +89,14 @@ impl Authority {
         if let Some(better) = better
             && !self.is_dead_end(&better).await?
         {
+            // One chain stands for all, since a successor may have more than it can show in time.
+            if shows_lost_handoff(&shard.view(), &better.chain) {
+                let (replica, better) = (self.replica.clone(), better.clone());
+                self.replica.spawn(async move {
+                    let _ = replica.file(&better).await;
+                    hold_all(&replica, 0, 0).await;
+                });
+            }
             if let Err(problem) = self.replica.file(&better).await {
                 // The caller will try again, and until then users need not go to a former authority.
                 self.replica.learn_verified(better);

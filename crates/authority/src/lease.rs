@@ -26,7 +26,12 @@ impl Authority {
         let (own, now) = (self.replica.config.key.public(), self.replica.shards[0].log.now());
         let is_told = |hint: &&Hint| hint.server != own && group.homes.is_told(&hint.server);
         let mut hints = Vec::from_iter(witnesses_of(group, now).filter(is_told));
-        hints.extend(group.tenure.standby().filter(|_| !hints.is_empty()));
+        // A standby that is also a home must not be able to stop the group by itself.
+        let standby = group.tenure.standby();
+        if hints.iter().all(|hint| standby.is_some_and(|it| it.server == hint.server)) {
+            return if self.has_inquired(group.id().group) { Vec::new() } else { hints };
+        }
+        hints.extend(standby);
         hints
     }
 
@@ -50,7 +55,9 @@ impl Authority {
             asked.is_some_and(|it| it.age(&self.replica.host) < LEASE)
         };
         let lessors = self.lessors(group);
-        if lessors.iter().any(has_vouched) { Vec::new() } else { lessors }
+        // One that speaks another version can say nothing until an operator upgrades a server.
+        let frees = |hint: &&Hint| has_vouched(hint) || self.mismatches.is_within(hint, LEASE);
+        if lessors.iter().any(frees) { Vec::new() } else { lessors }
     }
 
     /// Returns once a witness has answered, or no group of `shard` waits for one. Ticks cover the whole
@@ -72,7 +79,9 @@ impl Authority {
     pub fn unwitnessed_groups(&self) -> Vec<GroupId> {
         let views = Vec::from_iter(self.replica.shards.iter().map(Shard::view));
         let waits = |group: &&Arc<Group>| {
-            self.awaited_by(group).iter().any(|hint| self.silences.is_recent(hint))
+            let awaited = self.awaited_by(group);
+            awaited.iter().any(|hint| self.silences.is_recent(hint))
+                && !awaited.iter().any(|hint| self.mismatches.is_recent(hint))
         };
         let groups = views.iter().flat_map(|view| view.groups.values());
         groups.filter(waits).map(|group| group.id().group).collect()
@@ -136,7 +145,7 @@ impl LocalTenure {
             answers.push(self.hear(hint, cut.group.tenure.chain.last()));
         }
         while let Some(answer) = answers.next().await {
-            if answer.is_some() {
+            if answer.is_some() || self.authority.awaited_by(&cut.group).is_empty() {
                 return Ok(());
             }
         }

@@ -1,6 +1,7 @@
 //! The one way in which an authority asks another server a single question.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,12 +17,13 @@ use tokio::time::timeout;
 pub struct Peer {
     link: Link,
     replica: Arc<Replica>,
+    has_mismatch: AtomicBool,
 }
 
 impl Peer {
     pub fn new(replica: &Arc<Replica>, hint: &Hint) -> Self {
         let link = Link::new(hint, replica.host.net.clone(), replica.host.random.clone());
-        Self { link, replica: replica.clone() }
+        Self { link, replica: replica.clone(), has_mismatch: false.into() }
     }
 
     pub fn server(&self) -> PublicKey {
@@ -57,8 +59,14 @@ impl Peer {
         limit: Duration,
     ) -> Option<Heard> {
         let (frame, _) = timeout(limit, self.link.errand(route, lane, body)).await.ok()?.ok()?;
-        self.replica.versions.check_answer(self.server(), &frame).ok()?;
-        Heard::from_prefixed(&frame)
+        let checked = self.replica.versions.check_answer(self.server(), &frame);
+        self.has_mismatch.store(checked.is_err(), Ordering::Relaxed);
+        checked.ok().and_then(|()| Heard::from_prefixed(&frame))
+    }
+
+    /// Whether its last answer was that it speaks another wire version. Says so once for each.
+    pub fn take_mismatch(&self) -> bool {
+        self.has_mismatch.swap(false, Ordering::Relaxed)
     }
 
     /// Closes the connections, for a server that will be asked nothing more for long.

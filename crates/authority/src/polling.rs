@@ -182,7 +182,8 @@ impl Authority {
         let (moment, asked) = (Moment::now(&self.replica.host), self.replica.shards[0].log.now());
         let answer = timeout(limit, self.call_home(link, Lane::Live, &request)).await;
         let Ok(Some(Frame::Vouch { vouch, leaves, ticks, is_time_in_doubt })) = answer else {
-            self.silences.note(hint.server);
+            let noted = if link.take_mismatch() { &self.mismatches } else { &self.silences };
+            noted.note(hint.server);
             return None;
         };
         hold_if_lost(&self.replica, ticks).await?;

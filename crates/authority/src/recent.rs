@@ -22,7 +22,11 @@ impl Recent {
     }
 
     pub fn is_recent(&self, hint: &Hint) -> bool {
-        self.noted.read().get(&hint.server).is_some_and(|at| at.elapsed() < self.lifetime)
+        self.is_within(hint, self.lifetime)
+    }
+
+    pub fn is_within(&self, hint: &Hint, age: Duration) -> bool {
+        self.noted.read().get(&hint.server).is_some_and(|at| at.elapsed() < age)
     }
 
     pub fn forget_old(&self) {

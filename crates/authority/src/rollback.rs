@@ -4,14 +4,26 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use guildhall_flow::{SWEEP_PERIOD, Unavailable};
-use guildhall_machine::{Command, Group};
-use guildhall_protocol::{Signed, Tick};
+use guildhall_flow::{RETRY_MAX, SWEEP_PERIOD, Unavailable};
+use guildhall_machine::{Command, Group, View};
+use guildhall_protocol::{Chain, Signed, Tick, Time};
 use guildhall_replica::Replica;
 use tokio::time::{sleep, timeout};
 
 /// How long a group's first answer after a start waits for a witness, or a target's promise.
 pub const WITNESS_WAIT: Duration = Duration::from_secs(2);
+
+/// The only format that had ticks, and in which a hold left no mark.
+const UNMARKED_FORMAT: u8 = 4;
+
+/// Keeps the ticks from before a restore under that format from passing for lost ones.
+async fn mark_earlier_hold(replica: &Replica) -> Result<(), Unavailable> {
+    let first = &replica.shards[0];
+    if replica.opened_format == UNMARKED_FORMAT && first.view().ticks.is_blank() {
+        first.propose(&Command::MarkHold).await?;
+    }
+    Ok(())
+}
 
 /// Commits the ticks of a new `run`, for as long as the server serves a group that has a witness, or is
 /// a standby. A copy of it that is held, and has not been fed since, signs none, or the server itself would
@@ -23,6 +35,9 @@ pub async fn keep_ticking(replica: &Replica, run: &OnceLock<u64>) {
         group.tenure.governs() && (has_standby || group.homes.largest().any(|home| home != own))
             || group.tenure.following.as_ref().is_some_and(|it| !it.went_back)
     };
+    while mark_earlier_hold(replica).await.is_err() {
+        sleep(RETRY_MAX).await;
+    }
     loop {
         if replica.shards.iter().any(|it| it.view().groups.values().any(|it| is_witnessed(it))) {
             let run = *run.get_or_init(|| replica.host.random.below(u64::MAX));
@@ -33,10 +48,11 @@ pub async fn keep_ticking(replica: &Replica, run: &OnceLock<u64>) {
 }
 
 /// Commits a first tick, if the log has none. Disks that go back to before that cannot tell to when.
-pub async fn begin_ticks(replica: &Replica) -> Result<(), Unavailable> {
+pub async fn begin_ticks(replica: &Replica, run: impl FnOnce() -> u64) -> Result<(), Unavailable> {
     let first = &replica.shards[0];
     if !first.view().ticks.has_begun() {
-        first.propose(&Command::Ticked { run: replica.host.random.below(u64::MAX) }).await?;
+        mark_earlier_hold(replica).await?;
+        first.propose(&Command::Ticked { run: run() }).await?;
     }
     Ok(())
 }
@@ -50,12 +66,13 @@ pub fn signed_tick(replica: &Replica, run: u64) -> Option<Signed<Tick>> {
 /// Holds every group if one of the `ticks` that a witness has kept is this server's, and lost.
 /// `None` if that could not be settled.
 pub async fn hold_if_lost(replica: &Replica, mut ticks: Vec<Signed<Tick>>) -> Option<()> {
-    let (own, (first, others)) = (replica.config.key.public(), replica.shards.split_first()?);
+    let (own, first) = (replica.config.key.public(), &replica.shards[0]);
     ticks.retain(|it| !first.view().ticks.has(&it.value) && it.claim(own).holds());
     if ticks.is_empty() {
         return Some(());
     }
     timeout(WITNESS_WAIT, first.until_confirmed()).await.ok()?;
+    mark_earlier_hold(replica).await.ok()?;
     let view = first.view();
     let lost =
         ticks.iter().filter_map(|it| Some((view.ticks.lost_since(&it.value)?, it.value.time)));
@@ -63,6 +80,22 @@ pub async fn hold_if_lost(replica: &Replica, mut ticks: Vec<Signed<Tick>>) -> Op
     else {
         return Some(());
     };
+    hold_all(replica, since, shown).await
+}
+
+/// Whether `shown` has a handoff by a tenure that still governs in the current `view`. Only the log signs
+/// one, so the disks have gone back, and any other group may have been handed on as well.
+pub fn shows_lost_handoff(view: &View, shown: &Chain) -> bool {
+    view.held(shown.group()).filter(|it| it.tenure.governs()).any(|held| {
+        let (own, key) = (held.tenure.chain.current(), held.tenure.key.public());
+        shown.tenure(own.number).is_some_and(|it| it.record == own.record && it.key == key)
+            && shown.tenure(own.number + 1).is_some_and(|next| next.copied.is_none())
+    })
+}
+
+/// The disks have gone back to no earlier than `since`, from at least `shown`. `None` if that could not be stored.
+pub async fn hold_all(replica: &Replica, since: Time, shown: Time) -> Option<()> {
+    let (first, others) = replica.shards.split_first()?;
     tracing::error!(
         since,
         shown,

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use guildhall_machine::{Command, Group, Known, Outcome, StoredLoss, TenureId};
 use guildhall_protocol::{Chain, GroupId, Loss, Record, SecretKey};
 
+use crate::rollback::begin_ticks;
 use crate::{Authority, Reopening};
 
 /// A plain loss could outrank the rival, and make two servers take turns.
@@ -93,6 +94,11 @@ impl Authority {
 
     async fn propose_loss(&self, chain: &Chain, command: &Command) -> Reopening {
         let (group, tenure) = (chain.group(), chain.current());
+        // Machines that replace these must have begun their ticks later, however soon that is.
+        let run = || u64::from_le_bytes(std::array::from_fn(|index| tenure.record.0[index]));
+        if begin_ticks(&self.replica, run).await.is_err() {
+            return Reopening::Unsaved;
+        }
         if matches!(self.replica.shard(group).propose(command).await, Ok(Outcome::Done)) {
             tracing::warn!(%group, loss = tenure.loss, copied = tenure.copied, "reopened by a declared loss");
             self.replica.announce_chain(group);

@@ -39,6 +39,12 @@ impl View {
             Command::Homes { tenure, step } => self.home_step(tenure, step, changes),
             Command::Found { known, key } => self.found(known, key),
             Command::Tick => Some(Outcome::Done),
+            Command::MarkHold => {
+                if self.ticks.is_blank() {
+                    Arc::make_mut(&mut self.ticks).settle(1);
+                }
+                Some(Outcome::Done)
+            }
             Command::Ticked { run } => {
                 let needs_hold = self.rules().has(Rule::OnlyHoldsSettleTicks);
                 Arc::make_mut(&mut self.ticks).tick(run, time, needs_hold);

@@ -179,6 +179,8 @@ pub enum Command {
         circles: Vec<StreamId>,
         roll: Roll,
     },
+    /// A log of format 4 that has no tick may have been held, which left no mark then. This leaves one.
+    MarkHold,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

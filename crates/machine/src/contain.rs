@@ -91,7 +91,13 @@ impl Command {
             | Reopen { known, .. } => Some(known.chain.group()),
             StoreLoss(loss) => Some(loss.chain.group()),
             BeginLoss { group, .. } | DropRival { group, .. } => Some(*group),
-            Tick | Ticked { .. } | Witnessed(_) | WentBack { .. } | Admin(_) | Deposit(_) => None,
+            Tick
+            | Ticked { .. }
+            | MarkHold
+            | Witnessed(_)
+            | WentBack { .. }
+            | Admin(_)
+            | Deposit(_) => None,
             Register { .. } | RegisterWithToken { .. } | Unregister { .. } | Placed { .. } => None,
         }
     }

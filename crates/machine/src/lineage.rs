@@ -44,3 +44,19 @@ impl Lineage {
         Self(OrdMap::unit(std::array::from_fn(|index| digest.0[index]), 0))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "K320: another branch passes for a later state")]
+    fn a_process_that_goes_back_with_its_disks_cannot_catch_up() {
+        let (process, mut snapshot) = ([1; 8], Lineage::default());
+        snapshot.count(process);
+        let [mut backup, mut resumed] = [snapshot.clone(), snapshot];
+        backup.count(process);
+        (0..2).for_each(|_| resumed.count(process));
+        assert!(!resumed.descends_from(&backup), "K320: another branch passes for a later state");
+    }
+}

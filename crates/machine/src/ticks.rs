@@ -58,6 +58,11 @@ impl Ticks {
         self.settled > 0
     }
 
+    /// Whether there is neither a tick nor the mark of a hold.
+    pub fn is_blank(&self) -> bool {
+        self.runs.is_empty() && !self.was_held()
+    }
+
     /// Whether there is any since the groups were last held.
     pub fn has_begun(&self) -> bool {
         !self.runs.is_empty()

@@ -253,6 +253,13 @@ pub struct OpenStore {
     loaded: Loaded,
 }
 
+impl OpenStore {
+    /// That of its checkpoint.
+    pub fn format(&self) -> u8 {
+        self.loaded.1.format()
+    }
+}
+
 /// `report` is told what the opening waits for, if anything.
 pub async fn open_store(
     host: &Host,

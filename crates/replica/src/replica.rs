@@ -33,6 +33,8 @@ pub struct Replica {
     pub config: Arc<Config>,
     policy: RwLock<Arc<Config>>,
     pub shards: Vec<Shard>,
+    /// Of the first log's checkpoint, at the start.
+    pub opened_format: u8,
     pub space: Space,
     pub memory: Memory,
     pub(crate) fitness: Mutex<Finding>,
@@ -149,6 +151,7 @@ impl Replica {
         // One store may show that all are outdated, and a log that is open changes its own.
         let open = |survey| open_store(&host, &config, &volumes, survey, &report);
         let stores = try_join_all(surveys.into_iter().map(open)).await?;
+        let opened_format = stores[0].format();
         let open = |store| open_shard(&host, &config, store, &serving.fanout, &report);
         let shards = try_join_all(stores.into_iter().map(open)).await?;
         let (measured, noting) = (shards.clone(), serving.admission.clone());
@@ -164,6 +167,7 @@ impl Replica {
             policy: RwLock::new(config.clone()),
             config,
             shards,
+            opened_format,
             fitness: Mutex::default(),
             trunks: Trunks::default(),
             unfiled: RwLock::default(),

@@ -145,7 +145,7 @@ impl Authority {
             known.hint().cloned().ok_or_else(|| bad_request("the card is not the caller's"))?;
         // No two copies may have one name, and a handoff's attempts count from 1.
         let attempt = replica.host.random.below(u64::MAX) | 1 << 63;
-        begin_ticks(replica).await?;
+        begin_ticks(replica, || replica.host.random.below(u64::MAX)).await?;
         let step = TargetStep::Follow { known, source, branch };
         shard.propose(&Command::Target { tenure, attempt, step }).await?;
         replica.announce_chain(group);

@@ -78,6 +78,7 @@ impl Authority {
     pub(crate) fn forget_old_answers(&self) {
         self.own_vouches.lock().retain(|_, (asked, _)| asked.age(&self.replica.host) < LISTENING);
         self.silences.forget_old();
+        self.mismatches.forget_old();
     }
 }
 

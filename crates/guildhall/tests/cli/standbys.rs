@@ -107,3 +107,23 @@ fn status_fails_and_says_why_while_a_standby_is_not_fed() {
     ada.ok("standby dismiss Guild");
     eventually("status passes", || ada.run(&status, b"").0 == 0);
 }
+
+/// K1024: the command first took a snapshot, which such a group does not give.
+#[test]
+fn a_dead_standby_can_be_dismissed_once_the_lease_is_over() {
+    let world = World::new();
+    let (ember, mut frost) = (world.server("ember", 3), world.server("frost", 3));
+    let ((ada, link), bob) = (world.guild(&ember), world.user("bob"));
+    ada.ok(&format!("standby name Guild {}", frost.hint));
+    let mut home = world.server("hearth", 1);
+    bob.ok(&format!("register {} bob", home.hint));
+    bob.ok(&format!("join {link}"));
+    eventually("it is whole", || ada.column("standby show Guild", "lag_s")[0].is_u64());
+    // Only a home that has been told the chain is waited for.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    frost.destroy().unwrap();
+    home.destroy().unwrap();
+    eventually("the lease is over", || ada.run("--timeout 2s send Guild early", b"").0 != 0);
+    ada.ok("standby dismiss Guild");
+    ada.ok("send Guild served");
+}

@@ -163,6 +163,13 @@ impl Site {
         self.replicas().for_each(|replica| self.crash(replica));
     }
 
+    /// Stops every replica in good order.
+    pub async fn stop_all(&self) {
+        let running = Vec::from_iter(self.running.lock().iter_mut().filter_map(Option::take));
+        join_all(running.iter().map(|server| server.shutdown())).await;
+        self.each(Node::power_loss);
+    }
+
     pub async fn try_start(&self, replica: usize) -> Result<(), OpenError> {
         self.try_start_on(replica, |host| host).await
     }

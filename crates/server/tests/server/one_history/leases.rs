@@ -159,3 +159,17 @@ fn a_lease_runs_out_while_the_machines_are_suspended() {
         assert!(!confirms(&scene, &wire, 0).await);
     });
 }
+
+#[test]
+fn a_dead_standby_that_was_the_only_other_home_stops_nothing() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let standby = scene.site("standby").await;
+        scene.join(&scene.resident(&standby).await).await;
+        scene.owner.set_standby(Some(&standby.hint())).await.unwrap();
+        sleep(seconds(5)).await;
+        standby.crash_all();
+        sleep(seconds(60)).await;
+        scene.say("served").await;
+    });
+}

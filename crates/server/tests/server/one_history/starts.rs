@@ -121,3 +121,60 @@ fn a_home_that_joins_another_group_after_the_start_ends_no_wait() {
         assert!(scene.owner.send_text(scene.stream, "early").await.is_err());
     });
 }
+
+/// K1022: it went by the memory of the one replica that was not waiting.
+#[test]
+fn the_operators_word_counts_at_a_replica_that_has_run_all_along() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (site, home) = (&scene.first, add_witness(&scene, "home").await);
+        sleep(seconds(30)).await;
+        home.crash_all();
+        (0..2).for_each(|replica| site.crash(replica));
+        site.start_all().await;
+        within(seconds(10), "it waits", || !site.status(0).unwitnessed_groups.is_empty()).await;
+        site.server(2).confirm_silence().await.unwrap();
+        scene.through(site, 0).send_text(scene.stream, "served").await.unwrap();
+    });
+}
+
+/// K1023: a successor may have more chains than it can show while the source listens.
+#[test]
+fn one_forgotten_handoff_stops_the_groups_of_which_the_source_is_not_told() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (site, client) = (&scene.first, scene.owner.client());
+        let untold = client.found(&site.hint(), "Other", Policy::Full).await.unwrap();
+        let (absent, third) = (client.restore(untold.state()), scene.site("third").await);
+        site.settle().await;
+        let disks = site.back_up();
+        untold.hand_off(&third.hint()).await.unwrap();
+        let _second = hand_off_long_ago(&scene).await;
+        third.crash_all();
+        site.restore(&disks).await;
+        let sent = absent.send_text(untold.id().stream(), "late").await;
+        assert_eq!(sent.err(), Some(guildhall_client::Error::Stopped { server: site.key() }));
+    });
+}
+
+/// K1025
+#[test]
+fn a_witness_that_speaks_another_version_stops_no_group() {
+    use crate::reachable::versions::{Later, upgrade};
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let homes = [add_witness(&scene, "dead").await, add_witness(&scene, "other").await];
+        let standby = scene.site("standby").await;
+        scene.owner.set_standby(Some(&standby.hint())).await.unwrap();
+        sleep(seconds(30)).await;
+        scene.first.stop_all().await;
+        homes[0].crash_all();
+        [&homes[1], &standby].into_iter().for_each(|it| upgrade(it, Later::Incompatible));
+        scene.first.start_all().await;
+        for _ in 0..5 {
+            scene.say("served").await;
+            sleep(seconds(17)).await;
+            assert!(scene.first.statuses().iter().all(|it| it.unwitnessed_groups.is_empty()));
+        }
+    });
+}

@@ -486,6 +486,29 @@ fn old_machines_that_come_back_from_a_cut_do_not_stop_the_copy_that_has_replaced
     });
 }
 
+/// K341: their first tick came after their successor's, so they passed for the later ones.
+#[test]
+fn nor_do_old_machines_that_had_only_just_been_reopened_themselves() {
+    run(async {
+        let (scene, home, _member) = witnessed().await;
+        sleep(seconds(30)).await;
+        let (site, backup) = (&scene.first, back_up(&scene.first).await);
+        site.restore(&backup).await;
+        reopened(site).await;
+        site.crash_all();
+        sleep(seconds(5)).await;
+        let twin = twin(&scene, "twin", &backup).await;
+        reopened(&twin).await;
+        sleep(seconds(60)).await;
+        site.each(|node| scene.world.cut(node.address(), home.node(0).address()));
+        site.start_all().await;
+        sleep(seconds(30)).await;
+        scene.world.heal();
+        sleep(seconds(120)).await;
+        assert_eq!((site.status(0).groups, twin.status(0).groups), (0, 1));
+    });
+}
+
 #[test]
 fn two_copies_that_are_reopened_at_once_take_different_numbers_and_only_one_goes_on() {
     for seed in 0..12 {
