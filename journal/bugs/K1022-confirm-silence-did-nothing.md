@@ -4,4 +4,4 @@
 
 Two replicas had restarted and were waiting. The command reached the third, and went by its memory. It now asks the witnesses anew. A first try, which gave up those with no answer in 20 s, still failed the tester's script.
 
-Only that script shows it: CI has no test.
+The test is `the_operators_word_counts_at_a_replica_that_has_run_all_along` in `one_history/starts.rs`. It was written after the fix, and not run without it.

@@ -36,3 +36,10 @@ Logs are backed up side by side, so one that has lost nothing may be brought up 
 
 **Tests.** In `server/backups_taken.rs`: `no_number_of_starts_hides_a_rollback_from_a_backup` and `no_renewal_or_handoff_hides_a_rollback_from_a_backup`, which both failed before, and those around them.
 In `machine`: `data_of_an_earlier_format_shows_a_lost_circle_from_an_erased_one`.
+
+## A rollback with memory
+
+**Open, and no fix was built.** `a_process_that_goes_back_with_its_disks_cannot_catch_up` in `machine/src/lineage.rs` is its expected failure.
+
+The server alone cannot tell: with disks and memory put back, it is in a state that it was really in, and a pause gives the same clock. But the backup is outside the snapshot, so this is no proof for `backup`.
+Each cut could commit a random mark under its directory's name, where the disks allow a write, and the next run could ask for it. That needs a field of the state and one of the backup.

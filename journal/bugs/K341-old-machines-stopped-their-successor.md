@@ -28,4 +28,10 @@ Only a hold or a restore should do that. Now a hold leaves a mark, and only a fi
 That also ends the corner of the second reading, for a server that was never held. A source whose only witness is its standby now ticks too.
 
 The test is `a_witness_shows_a_rollback_to_before_the_first_tick` in `one_history/starts.rs`, which was the expected failure. The case passes. The [start rule](../decisions/the-start-rule-and-the-lease.md) covers a witness that is late, and has the costs.
-The case of old machines that served for under 10 s is unchanged, and has no test.
+
+## Old machines that had only just been reopened
+
+Their first tick could come after their successor's, since it waited for a timer and a witness. They then passed for the later line. Now a loss commits the first tick before it begins, so lines are dated in the order of their reopenings.
+Two that are reopened in the same second, or by clocks that are further apart than the reopenings, still cannot be ordered: a tick has nothing else to order them by. That holds groups and loses nothing.
+
+The test is `nor_do_old_machines_that_had_only_just_been_reopened_themselves` in `saved/losses.rs`. Its first form did not show the bug, since the old machines heard the home before they ticked. The present one cuts them off, and was not run without the fix.

@@ -45,3 +45,18 @@ The tester's script passes, with and without its control.
 
 A server that is rolled back whole, and reaches no witness, sees just what a power cut shows. To wait for one would let a dead home stop the group. Homes show a missed handoff, not lost commits.
 A source that lies need not ask, and can keep the homes' addresses from its target, which has only their keys. The expected failures are in `crates/server/tests/known/former_authorities.rs`.
+
+## New positions after an unclean stop
+
+**Built, and left out.** A replica keeps a file `running` until it stops cleanly. If no two stopped so, none has run on, and no witness answers, each group declares a loss by its standing order before it is served.
+A group with a standby, a handoff under way or 32 losses does not. The cases `limits/03`, `04`, `06` and `08` then passed with their controls, as did all 261 tests of the command line.
+
+| What stood in the way | State |
+|---|---|
+| After a power cut that lost nothing, a client's list of lost commits was not empty. Probably that was the one which had only written since. | Not mended. A false alarm after a plain power cut was not acceptable. |
+| A handoff just after the start was refused with `StaleChain` | Changed: a request for the chain waits for the loss |
+| 100 of 1,019 tests of the server failed, and about 15 of the Rust client. Most cut the power to change a setting, or put disks back to stage a fork. | All but 6 of the server's passed once the harness could hide the mark |
+| The simulation reads histories by dense positions, and took 75 GB | It needs the same, or a model of losses in every story |
+| Two TypeScript tests failed. `checks/` and the page were not run. | Not traced |
+
+A snapshot of a cleanly stopped server would still fork: that is claim A of [the decision](../decisions/the-start-rule-and-the-lease.md). A client's head with its first write was not built. It could only narrow this, since a member who lacks the lost commit may write first.

@@ -53,3 +53,6 @@ addresses of a former server that has erased its copy only in memory. The succes
 The test is `a_source_that_goes_back_to_before_its_handoff_confirms_nothing` in `one_history/starts.rs`, which was the expected failure. The case passes.
 
 **Open:** a source with no witness that its successor cannot reach still serves. That is claim A of the decision. The expected failure is in `crates/server/tests/known/two_histories.rs`.
+
+The argument, for a second reader. In one run the source is rebooted. In the other it hands the group on, goes back to the disks of the first, and starts, while no successor or witness reaches it. Its disks and all that it receives are the same.
+A plain reboot with no witness must need no operator, so it serves in the first run after some finite wait, and so in the second. A longer wait only moves the bound. New positions would keep its receipts from colliding, but they would still be lost.

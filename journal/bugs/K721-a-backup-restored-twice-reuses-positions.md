@@ -19,3 +19,9 @@ It does that only while its branch has at most two losses, so two live copies st
 
 At first a write that met the moment between the two steps was told `Stopped`. That showed only on real processes. Such a request now waits.
 The test above no longer has the operator act, and failed so before the fix. `stranded.test.ts` has one for TypeScript.
+
+## Why the rest stays
+
+Two restores of one backup that hear from nobody run one program on the same bytes. Only chance and the clock can part them, and there are at most 8,192 loss numbers while positions stay below 2⁵³. So among 8,193 such restores two share one, whatever the rule, and two independent draws do with a chance of at least 1 in 8,192.
+The clock does no better in general: the number must rise along a chain, so it would have to wrap, and two restores may be made at one time. Drawing from all the room would gain a factor of 8 for the first loss, and leave about 7 numbers after ten.
+Only wider positions close it, which changes every stream's format and ends their being JSON numbers. That was not built.

@@ -9,7 +9,7 @@ K6, K61, K341, K722 and K723. Two bounds limit the cure. A plain reboot needs no
 
 1. After all replicas have stopped, a group for which no witness vouches listens for 5 s before it commits, answers, says `Stopped` or is reopened. A successor polls its last four former servers every 3 s, and shows its chain to one that lacks it.
 2. If a home elsewhere has filed the group's chain, the group then waits until a witness answers. That of any group will do, since ticks cover the whole server.
-3. If it also has a standby, it is served only within 20 s of an answer by that, or by a witness.
+3. If it also has a standby, it is served only within 10 s of asking for a vouch that the standby or a witness gave. That needs a witness other than the standby.
 4. `server confirm-silence` lifts the last two, and so does any new record of the chain, such as the standby's dismissal.
 
 | Question | Chosen | Not taken, by reasoning |
@@ -30,10 +30,10 @@ A tester, a model, ran the first version on real processes.
 |---|---|---|
 | When the link returned after a rescue, 6 of 10 writes got receipts and were lost | The rescuer's own answer renewed the lease | Only a vouch for the chain does |
 | Reverted disks forked while their witness was down | A new home of another group, which had no tick, ended the wait | Only those count that were witnesses at the start |
-| 17 of 30 groups that had been handed off forked, at 150 ms | Chains were shown one by one | 64 at once. **More groups than can be shown in the 5 s still fork.** |
+| 17 of 30 groups that had been handed off forked, at 150 ms | Chains were shown one by one | 64 at once, and the first holds every group |
 | `confirm-silence` did nothing | It went by the memory of a replica that was not waiting | It gives up all silent witnesses |
 | `standby dismiss` failed once the lease was over | It took a snapshot first | It takes none |
-| The first server to upgrade stops groups whose homes are all on 0.5.0 | They cannot talk to it | **Unchanged:** it needs `confirm-silence` |
+| The first server to upgrade stops groups whose homes are all on 0.5.0 | They cannot talk to it | Their refusal counts as an answer |
 
 ## What stays open, and why
 
@@ -43,11 +43,11 @@ Each claim is put so that one counterexample refutes it.
 At the last start its disks and all that it hears are the same in both, but for the clock, and the first run may have been off for as long. The first bound says that it serves in the first run, so it does in the second. It then uses p again, unless it leaves its positions at *every* start.
 That is possible, but each time takes a record of the chain, which is finite. So this is a price, and no proof that nothing can be done. A member who holds p can tell it, but another may write first.
 
-**B. The same for a snapshot of a running server** can be closed: leave the positions only after an unclean stop. That was designed and **not built**, for lack of time. Nor does a client send its head with its first write.
+**B. The same for a snapshot of a running server** can be closed: leave the positions only after an unclean stop. That was [built, and is not in the product](../bugs/K6-a-source-learns-that-it-handed-off.md#new-positions-after-an-unclean-stop). Nor does a client send its head with its first write.
 
 **C. A witness that answers may have missed the lost commits.** It has a tick of up to 13 s before, or an older one if it was down. To wait for all witnesses breaks the first bound.
 
-**D. A rescue does not wait for the lease to end (K723).** So the old server can confirm for up to 20 s after the cut, even if the rescue was quicker. The wait was **not built**. It needs the lease counted from the question and across a suspension, longer time limits in both clients, and a decision on `standby.toml`, which rescues 3 s after its cut.
+**D. Closed:** [a rescue waits for the lease to end](../bugs/K723-a-cut-off-authority-confirms-after-a-rescue.md).
 
 **E. A cut-off server with no witness, or with one on its own side, goes on after a rescue.** It sees just what it would if the standby and the other witnesses were dead. With a witness, the second bound says that it must then serve. With none, to stop would let a dead standby stop the group.
 

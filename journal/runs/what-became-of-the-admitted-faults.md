@@ -23,7 +23,7 @@ A reading of 0.5.0's journal and manual, by a model, listed each fault that they
 | K71 | Blind spots of the simulation | Two of three are fixed |
 | K776 | A repeat over two restores | Fixed |
 | K341 | Disks from before the first tick | Fixed |
-| K320 | A rollback with memory | Open, not tried. No test. |
+| K320 | A rollback with memory | Open, not tried. It has an expected failure. |
 | K782 | Entries that land late | Fixed for a leave and a later join, on any device. Open for a late join. |
 | K756 | `key replace` that only caught up | Fixed |
 | K250, K524 | A dead copy is folded at each start | Fixed, but for logs of 0.4.0. A promised copy must stay. |
@@ -36,7 +36,7 @@ A reading of 0.5.0's journal and manual, by a model, listed each fault that they
 | K52, K14 | Memory that others can take | Fixed for a target's answers. The rest is open, with no test. |
 | K57 | Allowances on a full disk | Fixed for leaving, up to 32,768 memberships. Open for retractions and copies. |
 | K84, K53 | Trunks, and turns at the disk | Fixed for one user's requests. The rest is open. |
-| K341 | Old machines hold their successor | Open, not reached |
+| K341 | Old machines hold their successor | Changed by reasoning, and never reproduced. Open if both were reopened in one second. |
 | K55 | Joins during a raid | Open. It is speed. |
 | K523 | A processor quota | Open, not run. No test. |
 | K72 | Missed budgets | Open. It is speed. |
@@ -58,7 +58,7 @@ A reading of 0.5.0's journal and manual, by a model, listed each fault that they
 | K121 | A light tail's paging | Gone, by reading |
 | K61 | A former authority's receipts | Fixed if its successor calls. Open otherwise. |
 | K6, K67 | All disks go back | Narrowed by [the start rule](../decisions/the-start-rule-and-the-lease.md). Open. |
-| K723 | A cut-off authority runs on | Narrowed by the lease. Open. |
+| K723 | A cut-off authority runs on | A rescue outlasts the lease. Open with no witness, or one on the old server's side. |
 | K723 | A rescue loses the standby's lag | Open, not reached. No test. |
 | K721 | Two reopenings share positions | Narrowed to once in 900. Open. |
 | K67 | A wrong replica signs for 12 s | Open. An earlier attempt hung servers. Still a stated limit. |
