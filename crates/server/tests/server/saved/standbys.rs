@@ -187,7 +187,9 @@ fn what_shows_a_circles_end_is_kept_until_the_standby_has_seen_it_or_is_dismisse
             member.send_text(brief, "late").await.unwrap();
             member.leave(brief).await.unwrap();
             sleep(seconds(900)).await;
-            let has_it = |site: &Site| !site.files_with(NAME.as_bytes()).is_empty();
+            let has_it = |site: &Site| {
+                [NAME.as_bytes(), &brief.0].iter().any(|it| !site.files_with(it).is_empty())
+            };
             assert!(has_it(&scene.first) && has_it(&it.standby));
 
             let mut second = None;
@@ -334,7 +336,10 @@ fn a_standby_that_is_far_behind_a_purge_can_rescue_at_every_moment_of_catching_u
             part(scene, &scene.first, &it.standby);
             sleep(seconds(60)).await;
             let purged = scene.say("purged").await;
+            // With a second stream in its second, the burst cannot be cut.
+            let circle = scene.owner.create_circle("other", Policy::Full).await.unwrap();
             scene.repeat(scene.stream, &"x".repeat(20_000), 500).await;
+            scene.owner.send_text(circle, "meanwhile").await.unwrap();
             scene.owner.purge(scene.stream, vec![purged..purged + 1; 1]).await.unwrap();
             scene.world.heal();
             let began = Instant::now();
