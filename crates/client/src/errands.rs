@@ -68,6 +68,10 @@ impl Group {
 
     async fn run_errand(self, decision: Decision) {
         let after = |limit: Ms| Instant::now() + Duration::from_millis(limit);
+        // The home is kept waiting, and may be unable to carry what the authority lacks.
+        if matches!(decision, Decision::Probe { .. } | Decision::Vouch) {
+            self.carry_if_unserved();
+        }
         let event = match decision {
             Decision::Probe { limit } => {
                 Event::Probed { outcome: self.try_way(Way::Direct, after(limit)).await }

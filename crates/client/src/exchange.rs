@@ -145,7 +145,7 @@ impl<'a> Exchange<'a> {
             self.group.direct_call_failed(&link, &fault, is_new);
         }
         let failure = fault.failure();
-        if failure == Failure::Unavailable {
+        if matches!(failure, Failure::Unavailable | Failure::CutOff) {
             self.group.carry_if_unserved();
         }
         attempt.note(&link, fault);

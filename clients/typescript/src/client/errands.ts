@@ -30,6 +30,8 @@ export class Errands {
 
   act(decision: Decision): undefined {
     const { router } = this;
+    // The home is kept waiting, and may be unable to carry what the authority lacks.
+    if (decision.type === "Probe" || decision.type === "Vouch") this.help("Home", "Unavailable");
     if (decision.type === "Probe") void this.probe(decision.limit);
     else if (decision.type === "Search") void this.search(decision.source, decision.limit);
     else if (decision.type === "Check" && router.user.home) void this.check(router.user.home, decision.limit);
@@ -54,7 +56,7 @@ export class Errands {
   help(way: Way, failure: Failure): void {
     const { directory, authority } = this.router;
     const isBehind = failure === "Behind" && way === "Direct" && authority;
-    if (this.isHelping || !(isBehind || failure === "Unavailable")) return;
+    if (this.isHelping || !(isBehind || failure === "Unavailable" || failure === "CutOff")) return;
     this.isHelping = true;
     const done = () => {
       this.isHelping = false;

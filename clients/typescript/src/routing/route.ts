@@ -88,6 +88,8 @@ export class Route {
     if (way === "Home" && failure === "Unavailable") {
       if (request.heldAt < Infinity) request.heldAt = Math.min(request.heldAt, step.after(FAILOVER));
       request.isHomeUnwell = true;
+      // Such a home finds no other authority either, so the search goes on.
+      request.isLost ||= this.probes.failed > 0;
     }
     let rest = failure === "Behind" || failure === "CutOff" || failure === "Declined" ? REST : null;
     if (failure === "Lied") rest = LONG_REST;

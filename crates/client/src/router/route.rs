@@ -129,6 +129,8 @@ impl Route {
         if (way, failure) == (Way::Home, Failure::Unavailable) {
             request.held_at = request.held_at.map(|at| at.min(step.after(FAILOVER)));
             request.is_home_unwell = true;
+            // Such a home finds no other authority either, so the search goes on.
+            request.is_lost |= self.probes > 0;
         }
         let mut rest = match failure {
             Failure::Behind | Failure::CutOff | Failure::Declined => Some(REST),

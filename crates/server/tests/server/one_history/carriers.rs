@@ -84,3 +84,20 @@ fn only_a_member_gets_a_parcel_and_only_from_a_source_that_is_parted() {
         assert!(gets_parcel(&member, &member, &scene.first, 0).await);
     });
 }
+
+#[test]
+fn a_member_carries_although_his_home_cannot_reach_the_target() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.home("home").await;
+        let member = scene.resident(&home).await;
+        scene.join(&member).await;
+        let (target, wait) = strand(&scene).await;
+        wait.abort();
+        part(&scene, &home, &target);
+        sleep(seconds(8)).await;
+        let began = Instant::now();
+        member.group.send_text(scene.stream, "anyone there?").await.unwrap();
+        assert!(began.elapsed() < seconds(12), "{:?}", began.elapsed());
+    });
+}

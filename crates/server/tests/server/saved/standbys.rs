@@ -674,3 +674,21 @@ fn an_emptied_circles_name_goes_on_time_while_the_standby_is_away() {
         assert!(it.lag_s().await.unwrap() < 15 && !has_any(&it.standby));
     });
 }
+
+#[test]
+fn a_dead_servers_front_hides_no_rescue_from_its_users() {
+    run(async {
+        let mut it = Guarded::new().await;
+        it.scene.link = it.scene.owner.invite(&[it.scene.stream], HOUR, None).await.unwrap();
+        let scene = &it.scene;
+        let fronts = Fronts::new(scene, &scene.first, 1).await;
+        let bot = fronts.resident(scene).await;
+        scene.world.heal();
+        scene.join(&bot).await;
+        sleep(seconds(2)).await;
+        scene.first.crash_all();
+        assert!(bot.group.send_text(scene.stream, "in vain").await.is_err());
+        scene.owner.rescue(None).await.unwrap();
+        bot.group.send_text(scene.stream, "found").await.unwrap();
+    });
+}
