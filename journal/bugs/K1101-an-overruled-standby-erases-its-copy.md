@@ -6,6 +6,13 @@
 
 **Fix.** The standby names its last commit of a member's, and the stopped server looks for that in its own copy. A server that the group has left is told only that there is more. An overruled standby keeps its copy as stopped, under a number that the new branch cannot need. The successor finds it among the overruled records, and so tells it what to purge.
 
-**What stays.** A standby that was named only on a branch which a *settlement* leaves still erases its copy. The kept chain has no record of it, so it would be told of no purge. That branch's own server keeps its copy.
-
 **Tests.** `no_reopening_passes_over_a_standby_on_another_branch_...` and `a_standby_whose_branch_is_overruled_...` in `saved/kept_copies.rs`, both seen to fail without the fix.
+
+## A standby of a branch that was settled away
+
+It erased its copy, since the kept chain has no record of it and would tell it of no purge. That may be the last copy, if the branch's own server is dead.
+
+Now every whole copy of a beaten branch is kept. Its holder shows its branch with `PurgedIn`, and the successor answers if that branch verifies, has lost, and names the caller. A copy was also erased if a stopped tenure had its number, and now takes a free one. That part has no test.
+A kept copy with a number above the winning chain's could not have gone on, so its chain now gives the number.
+
+**Test.** `a_standby_of_a_branch_that_is_settled_away_...`, seen to fail first.

@@ -1,6 +1,6 @@
 # K312: `server retire` promised a way to members who had none
 
-**Its words are mended.** The stranding is the limit that `docs/promises.md` already states. A tester, a model, showed it on real processes.
+**Fixed:** `retire` refuses. The stranding is the limit that `docs/promises.md` already states. A tester, a model, showed it on real processes.
 
 **How it showed.** A member with no home joins by a link that names only the first server, and is away for a handoff. `server retire` said "safe to switch off. Members with no home find their groups through the other
 servers of a link". Once it was off, that member's `send` exited 3. In a group with no homes, every link is like that.
@@ -18,4 +18,10 @@ That user loses no group, since the authority's own `server retire` then lists t
 
 **Test.** `a_member_with_no_home_is_not_promised_a_way_past_a_retirement`, in the command line's `moves.rs`.
 
-**Still open.** With the old server off, that member knows no address that answers, so no design reaches them. A refusal would need to know who has been back. The expected failure is in `known/strays.rs`.
+
+## It now refuses
+
+With the old server off, that member knows no address that answers, so no design reaches them. But `retire` need not call that safe. The authority now says whether any member with no home, other than the owner, had joined by the end of the caller's last tenure. That is one bit about members whom the caller knew.
+`retire` then fails until they have a home or are gone, or the operator adds `--anyway`. The first option above is thus taken: it also fails after they have all been back, which nobody records.
+
+The test above now expects the refusal, and the former expected failure is in `saved/strays.rs`.

@@ -6,7 +6,10 @@ Found by the tester of restores, a model (the case `restore/09`). A user joined 
 
 **Fix.** They remind them of all. A witness that had filed the chain, and is seen to lack it, is told again at that poll, so within seconds.
 
-**What remains.** A home that is not among a group's eight witnesses hears only with the reminders: 16 groups of each log in 5 minutes. Until then, or while the authority is away, `retire` cannot know of the group.
-That is the blind spot of [K312](K312-retire-called-a-stranding-safe.md).
-
 **Test.** `a_restored_home_hears_again_of_a_group_that_was_joined_after_its_backup` in `reachable/retirement.rs`, which failed first.
+
+## While the authority is away
+
+A home cannot know of a group that it has forgotten until that group's authority calls, and nothing bounds that wait. So a server that was ever restored or rolled back now says so, and retires only with `--anyway`. It goes by the mark that such a server keeps for vaults.
+
+The test is `a_restored_home_may_not_retire_...` in `saved/strays.rs`, seen to fail first.

@@ -1,6 +1,6 @@
 # K733: a silent standby delays every newcomer by a second
 
-**Open. No fix was built.** Found by the tester of rescues, a model, on real processes: the case `rescue/12`. Joins took 1.03 s in place of 0.03.
+**Open. An attempt failed.** Found by the tester of rescues, a model, on real processes: the case `rescue/12`. Joins took 1.03 s in place of 0.03.
 
 **Cause.** Links name the standby, since it is the first to know of a rescue. The authority has no vouch from a silent one, so the newcomer asks it, and waits a second, as for any hint.
 
@@ -15,3 +15,13 @@ The wait could go once an authority confirms nothing without a lease that a resc
 while the standby is silent, lease or no lease, and the first row holds.
 
 **Test.** The expected failure in `known/silent_standbys.rs`.
+
+## An attempt, once rescues waited out the lease
+
+| Built in the Rust client | The silent standby | A standby 200 ms away that has rescued the group |
+|---|---|---|
+| Where there is a standby, wait for no hint | No delay | The newcomer joins the old branch, if a home on the old server's side of the cut vouches |
+| The same, only once a witness has vouched | Still a second, since the case has no witness | The test passed, so its join probably took no vouch |
+
+Both were taken back: a false receipt is worse than the wait. The lease does not help where the old server has no witness, or keeps one.
+`a_newcomer_hears_of_a_rescue_from_a_distant_standby_...` in `saved/strays.rs` guards the second column.

@@ -101,3 +101,12 @@ It finds the last common commit of each stream by halving, so a position that a 
 **Still open.** Purged names and topics stay (the expected failure in `known/strays.rs`). So do texts beyond 2,048 purged ranges of a stream, those of circles that only handoffs have followed, and those of a circle that was erased while the copy was not asking.
 
 **Test.** `a_stopped_copy_erases_what_its_successor_purges_and_can_still_go_on`, which extends the former expected failure. The case passes, with and without its control.
+
+## Names and topics
+
+With each answer, the successor now lists the slots in the purged ranges that it has stripped. The copy strips them too, and a member's row if that shows the name. It is then in the state of a standby that got a slot ahead of its purge, so a reopening lists each as missing.
+
+**Still open:** a stream's own name or topic that is in use at the copy's end. The fold lets no purge take that, so the copy could no longer go on. That needs a new format of streams. It is the expected failure in `known/strays.rs`.
+One answer searches 131,072 purged slots of a stream, and a name takes up to three of the copy's 2,048 ranges.
+
+**Test.** `a_stopped_copy_erases_a_name_that_its_successor_purges` in `saved/strays.rs`, the former expected failure. It now also restores the copy, reopens it and hands it on.

@@ -15,3 +15,16 @@
 **What stays.** A witness may file the record and die before it says so. When it returns the rescue takes effect, but from the copy as it is then. If the standby has been dismissed and has erased that, the group stops until its owner settles.
 
 **Tests.** `saved/failed_rescues.rs`. Three of its five were seen to fail first. The tester's script passes in all four stories, with and without its control.
+
+## The remainder is open
+
+The record is a valid chain, and whoever holds it shows it. The standby cannot tell a witness that never got it from one that filed it and died, and no further round of messages changes that. Only a later record of the owner's can beat it.
+
+| Option, none of them built | What stands against it |
+|---|---|
+| Let the record lapse | Clocks would decide authority, and a rescue that did begin would lapse too. |
+| Have the standby withdraw it | It could then undo a rescue that has given receipts. |
+| Let a dismissal outrank it | Both follow one record, so nothing says which is later. A dismissal on a cut-off device would undo a true rescue. |
+| Have the witness file only a promise to stop vouching, and give it the record once the standby has committed | Sound, but the witness is then in doubt, and mute for the group, for as long as the standby is away. A dead standby could stop a group whose witness answers. |
+
+The expected failure is in `known/strays.rs`.

@@ -14,6 +14,20 @@ It erases that once the group is known to have all its members' commits, and oth
 
 `group reopen --server` now also fails if another server serves the group. It had said "Reopened" and done nothing.
 
-**What stays.** The chain lets a former standby declare no loss, so its kept copy is not one that the group can simply go back to.
-
 **Tests.** `saved/kept_copies.rs`, one of which was the expected failure. The tester's script passes, with and without its control.
+
+## Going back to the kept copy
+
+The chain let a former standby declare no loss, so `group reopen --server` at it was refused, and its copy was of no use.
+
+| Option | Result |
+|---|---|
+| Let any former standby declare one | A dismissal would no longer end a server's part. |
+| Let one whose appointment a loss ended, on the present owner's new order | **Chosen**, in both clients. Every former authority has the same right. |
+| Have `rescue --server` do it too | A device that missed the loss could give up weeks of a working server by a routine command. |
+
+As with any older copy, the group's present server must have stopped. Clients of 0.5.0 cannot verify such a record.
+
+**Tests.** `a_group_goes_back_to_the_copy_of_a_standby_...`, seen to fail first, and two chains in the vectors.
+
+**Cost.** The owner's order at such a server now works or is refused, which tells her whether it kept a copy, and so whether the loss took anything, even of a hidden circle. Strangers and her other orders still learn nothing.

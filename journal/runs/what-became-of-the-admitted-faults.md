@@ -78,12 +78,12 @@ A reading of 0.5.0's journal and manual, by a model, listed each fault that they
 | K66 | A home mutes a tail | Cut from 130 s to 40. Some bound must remain. |
 | K66 | A home reorders `submit` | Fixed |
 | K28 | A disputed circle | Fixed, but for a circle of the first few minutes |
-| K87, K49 | A stopped copy keeps purged text | Fixed for most messages. Open for names. |
+| K87, K49 | A stopped copy keeps purged text | Fixed for most messages and names. Open for a stream's present name and topic. |
 | K470, K442 | An emptied circle, with a standby away | Fixed for its name and topic. Argued impossible for its members. |
 | K1, K205 | A trial's disk at an upgrade | Argued impossible: both stories leave the same files |
 | K325 | One byte in a backup | Fixed |
 | K114, K321 | An operator's mistaken word | Argued impossible: empty disks name no witness, and old files have no ticks. The rest is K6. |
-| K312 | `retire` strands a member | Impossible once the server is off. A refusal is open. |
+| K312 | `retire` strands a member | Impossible once the server is off. It now refuses. |
 | K69 | The page's own host | Impossible |
 | K64 | Forgotten heads | Fixed |
 | K521 | Snapshots of a volume | Argued impossible for the room, and if the snapshot has every volume |

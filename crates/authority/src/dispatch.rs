@@ -208,8 +208,8 @@ impl Authority {
                 self.tenure(tenure).continues(caller, earlier, (head, run)).await?
             }
             PeerRequest::HasMore { group } => self.has_more(caller, group).await?,
-            PeerRequest::PurgedIn { tenure, heads, period } => {
-                self.tenure(tenure).purged_in(caller, heads, period).await?
+            PeerRequest::PurgedIn { tenure, heads, period, branch } => {
+                self.tenure(tenure).purged_in((caller, branch), heads, period).await?
             }
             PeerRequest::Carry { group, chain, parcel } => {
                 self.carry(caller, (group, chain), parcel).await?

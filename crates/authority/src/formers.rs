@@ -1,11 +1,11 @@
 //! What a tenure and a server that had its group before ask each other. None of it depends on a
-//! circle, or shows that server anything of the roster but what has become of homes that it knew.
+//! circle, or shows that server anything of the roster but what has become of homes and members that it knew.
 
 use std::sync::Arc;
 
 use guildhall_machine::history::Reader;
 use guildhall_machine::{Command, HomeStep, Span, TenureId};
-use guildhall_protocol::{ChainPart, Head, Hint, PublicKey};
+use guildhall_protocol::{ChainPart, Head, Hint, PublicKey, index_of};
 use guildhall_replica::peer::{Dependents, PeerFrame};
 use guildhall_replica::{Answer, Load};
 
@@ -92,6 +92,7 @@ impl LocalTenure {
             Hint { server, addresses: addresses.unwrap_or_default() }
         };
         let dependents = Dependents {
+            has_homeless: self.has_homeless_of(&cut, former).await?,
             members: homes.members_at(&caller),
             untold_homes: untold.len() as u64,
             named: untold.iter().take(HOMES_NAMED_MAX).map(hint).collect(),
@@ -101,6 +102,21 @@ impl LocalTenure {
             self.note_erasure(caller).await?;
         }
         Ok(PeerFrame::Dependents(dependents))
+    }
+
+    /// Nobody can tell such a member where the group is. To note who has been back would show the use of circles.
+    async fn has_homeless_of(&self, cut: &Cut, former: Option<u32>) -> Answer<bool> {
+        let group = cut.group.clone();
+        let read = move |archive: &_, reach| {
+            let Some((stream, former)) = group.group_wide().zip(former) else { return Ok(false) };
+            let end = Reader::new(stream, archive, reach).seal_of(former)?;
+            Ok(stream.state().roster.iter().any(|(user, it)| {
+                it.profile.home.is_none()
+                    && Some(index_of(it.joined)) < end
+                    && *user != group.tenure.chain.owner()
+            }))
+        };
+        Ok(self.shard().state.read_at_leisure(read).await?)
     }
 
     pub(crate) async fn note_erasure(&self, server: PublicKey) -> Answer<()> {

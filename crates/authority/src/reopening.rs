@@ -154,11 +154,14 @@ impl Authority {
                 return Ok(Frame::Chain(replica.chain_part(&Known::new(branch, known.card), 0)));
             }
             let is_rescue = matches!(choice, CopyChoice::Rescue | CopyChoice::Kept { .. });
+            let is_passed_over =
+                copy.tenure.is_former_standbys() && known.chain.current().server != own;
             if !replica.config.can_govern()
                 || !copy.may_declare_loss(&branch, own, true)
                 || claim.key == owner && !has_phrase(copy, claim.key, claim.digest, cosignature)
                 || due.overrules.is_some_and(|left| !branch.admits_overruling(&left))
                 || copy.is_unfinished_copy()
+                || is_passed_over && matches!(choice, CopyChoice::Newest(_))
                 || is_rescue && !copy.is_for_rescue(&known.chain, own)
             {
                 return Err(Problem::NotAllowed.into());

@@ -19,7 +19,7 @@ use crate::peers::Peer;
 
 const GROUPS_AT_ONCE: usize = 16;
 
-/// What still depends on a server. It is safe to switch off once all three are empty.
+/// What still depends on a server. It is safe to switch off once this is the default.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Retirement {
     /// The groups that it governs, or has a copy of.
@@ -28,6 +28,8 @@ pub struct Retirement {
     pub needed: Vec<(GroupId, Dependents)>,
     /// Those that it could not ask, each with the last authority that it knows.
     pub unanswered: Vec<(GroupId, PublicKey)>,
+    /// It may have forgotten a group, whose authority can be away for any time.
+    pub was_restored: bool,
 }
 
 impl Authority {
@@ -54,6 +56,7 @@ impl Authority {
             .map(|group| async move { (group, self.dependents_of(group, silent).await) })
             .buffered(GROUPS_AT_ONCE);
         let mut retirement = Retirement { held: held.into_iter().collect(), ..<_>::default() };
+        retirement.was_restored = views[0].was_restored();
         for (group, answer) in answers.collect::<Vec<_>>().await {
             match answer {
                 Ok(dependents) if dependents == Dependents::default() => {}

@@ -42,9 +42,7 @@ impl Client {
         let group = self.invited(link);
         let asked = home.clone().chain(others).map(|hint| self.examine(link, hint, &group));
         let sources = join_all(asked).await;
-        let authority = match group.chain().filter(|chain| {
-            chain.current().number >= link.tenure && link.last.is_none_or(|last| chain.has(last))
-        }) {
+        let authority = match group.chain().filter(|chain| chain.reaches(link.tenure, link.last)) {
             Some(_) => group.probe().await,
             None => Err(Error::summing_up(sources.iter().filter_map(incident).collect())),
         };

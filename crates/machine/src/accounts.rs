@@ -19,6 +19,11 @@ impl View {
         self.rulings.insert(Subject::LostVault(None), Ruling::default());
     }
 
+    /// Whether this log has ever gone back to an earlier state.
+    pub fn was_restored(&self) -> bool {
+        self.rulings.contains_key(&Subject::LostVault(None))
+    }
+
     /// The gap that a deposit of `user` brings, if it has `said` one. Only a vault's first has any.
     pub fn opening_gap(&self, user: PublicKey, said: Option<Gap>) -> Option<Gap> {
         let signs = [Subject::LostVault(None), lost_vault(user)];

@@ -72,6 +72,7 @@ impl View {
                 outcome.inspect(|_| self.certify_lost(group, keys, salt, changes))
             }
             Command::Withhold { tenure, rows } => self.withhold(tenure, &rows),
+            Command::StripNames { tenure, slots } => self.strip_names(tenure, &slots),
             Command::DropRival { group, last } => self.drop_rival(group, last),
             Command::Amend { tenure, amendment } => self.amend(tenure, amendment, changes),
             Command::Certify { tenure, user, certificate, salt } => {

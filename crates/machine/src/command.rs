@@ -181,6 +181,11 @@ pub enum Command {
     },
     /// A log of format 4 that has no tick may have been held, which left no mark then. This leaves one.
     MarkHold,
+    /// As [`Self::Withhold`] and after it, for the names and topics in these slots.
+    StripNames {
+        tenure: TenureId,
+        slots: Vec<(StreamId, u64)>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

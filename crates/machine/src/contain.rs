@@ -81,6 +81,7 @@ impl Command {
             | Target { tenure, .. }
             | Homes { tenure, .. }
             | Withhold { tenure, .. }
+            | StripNames { tenure, .. }
             | Amend { tenure, .. }
             | Certify { tenure, .. }
             | Appoint { tenure, .. } => Some(tenure.group),

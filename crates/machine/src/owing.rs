@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use guildhall_protocol::limits::MISSING_RANGES_MAX;
-use guildhall_protocol::{Chain, Content, Positions, Slot, decode, index_of};
+use guildhall_protocol::{Chain, Content, Positions, Slot, StreamId, decode, index_of};
 
 use crate::history::{Stream, merged};
 use crate::{Foretold, Group, Outcome, Phase, TenureId, View};
@@ -21,6 +21,20 @@ impl Stream {
         let names = state.names.awaited.range((end, 0)..).count();
         let ranges = self.owed.beyond(end).count() + 2 * names + state.settings.losses.len();
         MISSING_RANGES_MAX.saturating_sub(ranges)
+    }
+
+    /// Whether it has a name or a topic at `slot` that a purge can take.
+    pub fn holds_name_at(&self, slot: u64) -> bool {
+        let state = self.state();
+        state.has_text_at(slot) && state.names.awaited.keys().all(|(_, it)| *it != slot)
+    }
+
+    /// Whether a loss could list that as missing. No purge takes the stream's own while it is in use.
+    fn may_owe_name(&self, slot: u64) -> bool {
+        self.holds_name_at(slot)
+            && !self.state().settings.is_named_at(slot)
+            && self.owed.first_unexpected(slot, self.size()) > slot
+            && self.room_to_owe(0) > 1
     }
 
     /// What it would withhold for `row`, unless that is nothing new, or more than it may owe.
@@ -83,6 +97,22 @@ impl View {
         let is_stopped = matches!(self.groups.get(&id)?.tenure.phase, Phase::Halted(_));
         (is_stopped || id == id.spare()).then_some(())?;
         self.purge_ahead(id, rows)
+    }
+
+    /// See [`crate::Command::StripNames`].
+    pub(crate) fn strip_names(
+        &mut self,
+        id: TenureId,
+        slots: &[(StreamId, u64)],
+    ) -> Option<Outcome> {
+        let copy = self.group_mut(id).filter(|it| matches!(it.tenure.phase, Phase::Halted(_)))?;
+        for (stream, slot) in slots {
+            if let Some(stream) = copy.streams.get_mut(stream).filter(|it| it.may_owe_name(*slot)) {
+                Arc::make_mut(stream).strip_ahead(*slot);
+            }
+        }
+        self.erasures += 1;
+        Some(Outcome::Done)
     }
 
     /// See [`crate::TargetStep::Purged`].

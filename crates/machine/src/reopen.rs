@@ -59,7 +59,8 @@ impl Group {
     /// That of its id, unless it has made way for another branch.
     fn number_in_chain(&self) -> u32 {
         let (tenure, key) = (&self.tenure, self.tenure.key.public());
-        let own = tenure.chain.tenures().iter().rfind(|it| it.key == key && !tenure.is_copy());
+        let own = (tenure.chain.tenures().iter())
+            .rfind(|it| it.key == key && !tenure.is_copy() || tenure.is_former_standbys());
         own.map_or(tenure.id.number, |it| it.number)
     }
 

@@ -127,9 +127,14 @@ impl View {
         };
         let tenures = self.held(group).map(|it| it.tenure.clone());
         for tenure in Vec::from_iter(tenures.filter(|it| is_in_the_way(it))) {
-            let mut ids = (0..last.spare().number).rev().map(|number| TenureId { group, number });
-            let id = ids.find(|id| !self.groups.contains_key(id)).expect("few tenures are held");
+            let id = self.id_out_of_the_way(tenure.id);
             self.rename(tenure.id, TenureState { id, ..TenureState::clone(&tenure) }, changes);
         }
+    }
+
+    /// A free id in the group of `id`, with a number that no chain can come to.
+    pub(super) fn id_out_of_the_way(&self, id: TenureId) -> TenureId {
+        let mut ids = (0..id.spare().number).rev().map(|number| TenureId { number, ..id });
+        ids.find(|id| !self.groups.contains_key(id)).expect("few tenures are held")
     }
 }

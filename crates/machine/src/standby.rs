@@ -291,7 +291,7 @@ impl View {
 
     /// Erases a standby's copies once the filed chain has gone on to end the appointment, unless
     /// that was by coming here: this server may have been restored since, and have no other. A whole
-    /// one is only stopped if a loss has ended it, since it may be all that is left of what was lost.
+    /// one is only stopped if a loss or another branch has ended it, since it may be all that is left of what was lost.
     /// So is one whose own loss a witness may have.
     pub(super) fn erase_if_dismissed(&mut self, group: GroupId, changes: &mut Changes) {
         let Some(known) = self.directory.get(&group).cloned() else { return };
@@ -318,18 +318,20 @@ impl View {
             let end = later.find(|it| matches!(it, Record::Loss(_)) || names_other(it, own));
             let has_loss =
                 matches!(end, Some(Record::Loss(_))) || self.stored_losses.contains_key(&group);
-            // Another branch tells only a standby that it knows of what to purge.
-            let is_known = || own.provisions().standby.is_some_and(|it| chain.knows_of_standby(it));
-            self.rules().has(Rule::AnyWholeCopy)
-                && if chain.has(own.last()) { has_loss } else { is_known() }
+            self.rules().has(Rule::AnyWholeCopy) && (has_loss || !chain.has(own.last()))
         };
         let dismissed = self.held(group).filter(is_dismissed).map(|it| it.tenure.clone());
         for (is_kept, copy) in Vec::from_iter(dismissed.map(|it| (is_kept(&it), it))) {
-            let id = TenureId::current(&copy.chain);
-            if !is_kept || copy.last_cut().is_none() || self.groups.contains_key(&id) {
+            // A spare comes after the newer copy beside it.
+            let is_spare = (self.held(group))
+                .any(|it| it.tenure.is_former_standbys() && it.tenure.chain == copy.chain);
+            if !is_kept || copy.last_cut().is_none() || is_spare {
                 self.erase(copy.id, changes);
                 continue;
             }
+            let id =
+                Some(TenureId::current(&copy.chain)).filter(|it| !self.groups.contains_key(it));
+            let id = id.unwrap_or_else(|| self.id_out_of_the_way(copy.id));
             let stopped = TenureState::of_standby(id, copy.stored_as.1, copy.chain.clone());
             let phase = Phase::Halted(Halt::FormerStandby);
             self.rename(copy.id, TenureState { phase, ..stopped }, changes);

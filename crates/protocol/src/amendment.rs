@@ -88,12 +88,13 @@ impl Record {
 impl Chain {
     /// Whether a record has named `server` as the standby.
     pub fn has_had_standby(&self, server: PublicKey) -> bool {
-        self.records().iter().any(|record| record.names_standby(server))
+        self.records().iter().any(|record| record.standby() == Some(Some(server)))
     }
 
-    /// The same, here or on a branch that this one has overruled.
-    pub fn knows_of_standby(&self, server: PublicKey) -> bool {
-        self.records().iter().any(|record| record.shows_standby(server))
+    /// Whether `server` is the standby, or was that until a loss, and so may have what that has lost.
+    pub(crate) fn has_undismissed_standby(&self, server: PublicKey) -> bool {
+        let mut runs = self.records().split(|record| matches!(record, Record::Loss(_)));
+        runs.any(|run| run.iter().rev().find_map(Record::standby) == Some(Some(server)))
     }
 
     /// The amendment that would make `change` next.
@@ -103,13 +104,10 @@ impl Chain {
 }
 
 impl Record {
-    fn names_standby(&self, server: PublicKey) -> bool {
-        matches!(self, Self::Amendment { amendment, .. }
-            if amendment.value.change == Provision::Standby(Some(server)))
-    }
-
-    fn shows_standby(&self, server: PublicKey) -> bool {
-        let left = self.overruling().and_then(|it| crate::decode::<Vec<Self>>(&it.records).ok());
-        self.names_standby(server) || left.iter().flatten().any(|it| it.shows_standby(server))
+    /// What it sets the standby to, if it sets that.
+    fn standby(&self) -> Option<Option<PublicKey>> {
+        let Self::Amendment { amendment, .. } = self else { return None };
+        let Provision::Standby(server) = amendment.value.change else { return None };
+        Some(server)
     }
 }

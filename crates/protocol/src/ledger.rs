@@ -7,6 +7,7 @@ use std::sync::Arc;
 pub use self::unsettled::Move;
 use self::unsettled::Unsettled;
 use crate::fold::Place;
+use crate::map::MapValue;
 use crate::{
     Authorship, Chain, Class, Content, Counter, Entry, EntryHashes, Facts, GroupId, Header,
     LinkFault, Makers, Refusal, Roots, Slot, Slots, State, StreamId, Tagged, Time, Tip,
@@ -140,6 +141,15 @@ impl Ledger {
     /// The same for [`crate::Names::awaited`].
     pub fn set_awaited_names(&mut self, awaited: imbl::OrdMap<(u64, u64), ()>) {
         self.state.names.awaited = awaited;
+    }
+
+    /// Leaves the state as if `slot` had been replayed without its text, which `purge` will take.
+    pub fn strip_ahead(&mut self, slot: u64, purge: u64) {
+        let state = &mut self.state;
+        state.names.awaited.insert((purge, slot), ());
+        for user in state.names.users_in(slot..slot + 1) {
+            state.roster.update(user, |row| *row = row.stripped().unwrap_or_else(|| row.clone()));
+        }
     }
 
     /// The tip.

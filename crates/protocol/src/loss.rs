@@ -189,7 +189,10 @@ impl Chain {
         let (standby, is_standing) =
             (self.provisions().standby, self.provisions().has_standing_order);
         match is_ordered {
-            true => standby == Some(server) || self.tenures().iter().any(|it| it.server == server),
+            true => {
+                self.has_undismissed_standby(server)
+                    || self.tenures().iter().any(|it| it.server == server)
+            }
             false => is_standing && standby.is_none() && self.current().server == server,
         }
     }

@@ -76,7 +76,7 @@ impl State {
     }
 
     /// Whether the slot at `position` holds a text that a purge can strip.
-    pub(crate) fn has_text_at(&self, position: u64) -> bool {
+    pub fn has_text_at(&self, position: u64) -> bool {
         self.uses_text_at(position) || self.names.former.contains_key(&position)
     }
 

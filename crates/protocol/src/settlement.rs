@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{LEFT_ORDERS_MAX, OVERRULED_BYTES_MAX};
-use crate::{Chain, ChainPart, Hash, LossOrder, PublicKey, Record, decode, encode};
+use crate::{Chain, ChainPart, Hash, LossOrder, PublicKey, Record, Tagged, decode, encode};
 
 /// A settlement takes this part of the room that its chain has left, unless it must carry more. So
 /// no long, false branch leaves the next without any.
@@ -15,7 +15,7 @@ const ROOM_DIVISOR: usize = 4;
 pub struct Settlement {
     /// The hashes of the orders that owners have signed on the rivals.
     pub left: Vec<Hash>,
-    /// Rivals on which the signer became the owner, for readers who have only their start.
+    /// The signer's rivals, for readers who have only their start, or only a link that was made there.
     pub carried: Vec<CarriedBranch>,
     /// The owner from here on. If there are `owner_keys`, it is that of the first carried branch.
     pub owner: PublicKey,
@@ -50,6 +50,15 @@ impl Record {
     pub fn settlement(&self) -> Option<&Settlement> {
         let Self::Loss(loss) = self else { return None };
         loss.value.order.as_ref()?.value.settles.as_deref()
+    }
+
+    /// Whether `record` is on a branch that it carries.
+    fn leaves(&self, record: Hash) -> bool {
+        let carried =
+            self.settlement().into_iter().flat_map(|it| &it.carried).map(|it| &it.records);
+        let branches = carried.chain(self.overruling().map(|it| &it.records));
+        let mut records = branches.flat_map(|it| decode::<Vec<Self>>(it)).flatten();
+        records.any(|it| it.digest() == record || it.leaves(record))
     }
 }
 
@@ -90,14 +99,15 @@ impl Chain {
         all.into_iter().map(|(_, order)| order).filter(|it| seen.insert(*it)).take(room).collect()
     }
 
-    /// Each of `rivals` that has come to the owner key of `newest` since its fork, as far as that.
+    /// Each of `rivals` that has the owner key of `newest`: whole, or else as far as it came to that key.
     fn branches_to_carry(&self, rivals: &[(&Self, usize)], newest: &Self) -> Vec<CarriedBranch> {
         let (mut carried, mut room) = (Vec::new(), self.room_for_branches() / ROOM_DIVISOR);
         for &(rival, fork) in rivals {
             let records = &rival.records()[fork..];
             let last = records.iter().rposition(|it| !it.owner_keys().is_empty());
             let is_hers = rival.provisions().owner_key == newest.provisions().owner_key;
-            let Some(last) = last.filter(|_| is_hers) else { continue };
+            let whole = (encode(records).len() <= room / rivals.len()).then(|| records.len() - 1);
+            let Some(last) = whole.or(last).filter(|_| is_hers) else { continue };
             let records = Bytes::from(encode(&records[..=last]));
             if records.len() <= room || rival.last() == newest.last() {
                 room = room.saturating_sub(records.len());
@@ -105,6 +115,19 @@ impl Chain {
             }
         }
         carried
+    }
+
+    /// Whether a link that names `record` may lead here: the chain has that, or its owner has left it for this one.
+    pub fn goes_on_from(&self, record: Hash) -> bool {
+        self.has(record) || self.records().iter().any(|it| it.leaves(record))
+    }
+
+    /// Whether it has come as far as a link that names `tenure` and `record`.
+    pub fn reaches(&self, tenure: u32, record: Option<Hash>) -> bool {
+        match record.filter(|it| !self.has(*it)) {
+            Some(left) => self.goes_on_from(left),
+            None => self.current().number >= tenure,
+        }
     }
 
     /// Whether the next record may have `settlement`.

@@ -185,7 +185,7 @@ impl Settings {
     }
 
     /// Whether the name or the topic was set at `position`.
-    pub(crate) fn is_named_at(&self, position: u64) -> bool {
+    pub fn is_named_at(&self, position: u64) -> bool {
         self.namings.iter().flatten().any(|it| it.position == position)
     }
 

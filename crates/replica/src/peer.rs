@@ -86,7 +86,13 @@ pub enum PeerRequest {
     /// By the group's server, which has stopped: what must its copy have, to lack nothing of the standby's?
     HasMore { group: GroupId },
     /// By a server with a stopped copy: what up to these heads has been purged in this time?
-    PurgedIn { tenure: TenureId, heads: Vec<Head>, period: RangeInclusive<Time> },
+    /// It shows its `branch`, if the group has left that.
+    PurgedIn {
+        tenure: TenureId,
+        heads: Vec<Head>,
+        period: RangeInclusive<Time>,
+        branch: Option<ChainPart>,
+    },
     /// By a handoff's source, to a home: bring this to the server that `chain` ends with.
     Carry { group: GroupId, chain: ChainPart, parcel: guildhall_protocol::Parcel },
     /// By the server whose loss ends `chain`, to a home: which certificates do you owe the group?
@@ -222,6 +228,8 @@ pub enum PeerFrame {
     Purged {
         time: Time,
         ranges: Vec<Option<Vec<guildhall_protocol::Positions>>>,
+        /// The slots in those that have lost a name or a topic.
+        names: Vec<(StreamId, u64)>,
     },
     Parcel(guildhall_protocol::Parcel),
     /// Each with its user and their vault's residence.
@@ -252,6 +260,8 @@ pub struct Dependents {
     pub untold_homes: u64,
     /// Some of those. One that an earlier release left unknown has no addresses.
     pub named: Vec<Hint>,
+    /// Whether a member with no home, other than the owner, had joined by the end of its last tenure.
+    pub has_homeless: bool,
 }
 
 #[doc(hidden)]

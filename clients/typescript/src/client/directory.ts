@@ -7,6 +7,7 @@ import type { Keyring } from "../rules/keyring.js";
 import { LIMITS } from "../rules/limits.js";
 import { type InviteLink, isValidHint } from "../rules/link.js";
 import { Chain, verifyCard } from "../verify/chain.js";
+import { goesOnFrom } from "../verify/settlement.js";
 import type { Verified } from "../verify/verified.js";
 import type { Card, ChainPart, Hint } from "../wire/records.js";
 import type { Lookup, Request } from "../wire/requests.js";
@@ -79,7 +80,15 @@ export class Directory {
   /** Takes no chain that is older than `link`, or on another branch. */
   want({ tenure, last = null, web = null }: Pick<InviteLink, "tenure" | "last" | "web">): void {
     this.web = web;
-    [this.leastTenure, this.wanted] = [tenure, last && this.chain?.has(last) ? null : last];
+    [this.leastTenure, this.wanted] = [tenure, last];
+    this.noteWanted();
+  }
+
+  /** The link's record may be on a branch that was left, and had more tenures. */
+  private noteWanted(): void {
+    if (!this.wanted || !goesOnFrom(this.chain, this.wanted)) return;
+    if (!this.chain?.has(this.wanted)) this.leastTenure = 0;
+    this.wanted = null;
   }
 
   /** Whether it would take none already. */
@@ -135,7 +144,7 @@ export class Directory {
     if (contest === "Wins") return this.take(rival.chain, part.card);
     if (contest === "Loses") throw new Behind();
     this.evidence = rival.evidence ?? this.evidence;
-    const isDue = (this.wanted && rival.chain.has(this.wanted)) || source === this.chain?.current.server;
+    const isDue = (this.wanted && goesOnFrom(rival.chain, this.wanted)) || source === this.chain?.current.server;
     if (isDue && !this.isServedAfter(rival.signer.number)) return this.take(rival.chain, part.card);
     // The rival may lead to the link's record.
     if (this.wanted && part.card && isValidHint(part.card.value.hint)) this.expect(0, [part.card.value.hint]);
@@ -167,7 +176,7 @@ export class Directory {
       this.breaks++;
       this.crossed(old, chain);
     }
-    if (this.wanted && chain.has(this.wanted)) this.wanted = null;
+    this.noteWanted();
     const { server } = chain.current;
     // A former authority keeps the chain for good, so it stays a source.
     if (former && former.server !== server) this.expect(0, [former]);

@@ -82,6 +82,17 @@ function handoff({ provisions, tenures, current }: Chain, { succession, release 
   return { named: order.value, holds, begins, provisions: { ...provisions, standby } };
 }
 
+/** Whether `server` is the standby, or was that until a loss, and so may have what that has lost. */
+function isUndismissedStandby({ records }: Chain, server: Key): boolean {
+  let standby: Key | null = null;
+  for (const record of records) {
+    if (record.kind === "Loss" && standby === server) return true;
+    const change = record.kind === "Amendment" ? record.amendment.value.change : null;
+    if (change?.kind === "Standby") standby = change.value;
+  }
+  return standby === server;
+}
+
 function loss(chain: Chain, record: Of<"Loss">): Step {
   const { group, last, provisions, tenures, current } = chain;
   const { tenure, server, key, number, copied, order, entrustment } = record.value;
@@ -90,7 +101,8 @@ function loss(chain: Chain, record: Of<"Loss">): Step {
   check(tenure === tenures.length && isNumbered && !(overrules && settles), "Chain.Link");
   if (order) {
     const due = hash.lossOrder(plainLossOrder(chain, server));
-    const hasCopy = entrustment !== null || provisions.standby === server || tenures.some((it) => it.server === server);
+    const hasCopy =
+      entrustment !== null || isUndismissedStandby(chain, server) || tenures.some((it) => it.server === server);
     check(hasCopy && hash.lossOrder({ ...order.value, overrules: null, settles: null }) === due, "Chain.Link");
   } else {
     check(provisions.has_standing_order && !provisions.standby && current.server === server, "Chain.Link");

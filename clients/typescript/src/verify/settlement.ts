@@ -1,5 +1,6 @@
 // An owner's word that the group goes on along one branch, and that readers leave its rivals.
 
+import { hash } from "../rules/hashes.js";
 import { LIMITS } from "../rules/limits.js";
 import { decode, encode, list } from "../wire/bcs.js";
 import { type CarriedBranch, ChainRecord, type Settlement } from "../wire/records.js";
@@ -44,11 +45,12 @@ function ordersToLeave(chain: Chain, rivals: readonly Forked[]): Hash[] {
   return [...orders].slice(0, Math.ceil(roomForOrders(chain) / ROOM_DIVISOR));
 }
 
-/** Each of `rivals` that has come to the owner key of `newest` since its fork, as far as that. */
+/** Each of `rivals` that has the owner key of `newest`: whole, or else as far as it came to that key. */
 function branchesToCarry(chain: Chain, rivals: readonly Forked[], newest: Chain): CarriedBranch[] {
   let room = Math.floor(roomForBranches(chain) / ROOM_DIVISOR);
   return rivals.flatMap(({ rival, fork }) => {
-    const last = rival.records.findLastIndex((record) => keysNamedBy(record).length > 0);
+    const fits = encode(list(ChainRecord), rival.records.slice(fork)).length <= room / rivals.length;
+    const last = rival.records.findLastIndex((record) => fits || keysNamedBy(record).length > 0);
     if (last < fork || rival.provisions.owner_key !== newest.provisions.owner_key) return [];
     const records = encode(list(ChainRecord), rival.records.slice(fork, last + 1));
     if (records.length > room && rival.last !== newest.last) return [];
@@ -87,10 +89,20 @@ export function recordsOf(branch: CarriedBranch): readonly ChainRecord[] {
   return decode(list(ChainRecord), branch.records);
 }
 
+/** Whether a link that names `record` may lead to `chain`: it has that, or its owner has left that for it. */
+export function goesOnFrom(chain: Chain | null, record: Hash): boolean {
+  const isLeftBy = (it: ChainRecord): boolean =>
+    branchesIn([it]).some((branch) => recordsOf(branch).some((left) => hash.record(left) === record || isLeftBy(left)));
+  return chain !== null && (chain.has(record) || chain.records.some(isLeftBy));
+}
+
+function branchesIn(records: readonly ChainRecord[]): CarriedBranch[] {
+  return records.flatMap((record) => overrulingOf(record) ?? settlementOf(record)?.carried ?? []);
+}
+
 /** The bytes of other branches that the next records may carry. */
 export function roomForBranches({ records }: Chain): number {
-  const branches = records.flatMap((record) => overrulingOf(record) ?? settlementOf(record)?.carried ?? []);
-  return LIMITS.overruledBytes - bytesOf(branches);
+  return LIMITS.overruledBytes - bytesOf(branchesIn(records));
 }
 
 function roomForOrders({ records }: Chain): number {

@@ -3,19 +3,22 @@
 //! It takes the successor's word, which could have it erased whole. But it does so only for commits that
 //! both have. Of circles the successor speaks only across a loss, and names only what the asker holds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use guildhall_machine::history::Reader;
 use guildhall_machine::{Command, FORETOLD_MAX, Foretold, Group, Known, TenureId};
 use guildhall_protocol::limits::MISSING_RANGES_MAX;
-use guildhall_protocol::{Hash, Head, Positions, PublicKey, StreamId, Time};
+use guildhall_protocol::{
+    Chain, ChainPart, Contest, Hash, Head, Positions, PublicKey, StreamId, Time,
+};
 use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
 use guildhall_replica::{Answer, Load, bad_request};
 
 use crate::LocalTenure;
 use crate::debts::authority_of;
 use crate::peers::Peer;
+use crate::witnesses::has_governed;
 
 /// Streams in one question.
 const HEADS_MAX: usize = 256;
@@ -49,7 +52,7 @@ impl Common {
             let probes =
                 local.heads_at(open.iter().map(|(id, it)| (*id, guess(it))).collect()).await?;
             let heads = Vec::from_iter(probes.iter().map(|(head, _)| *head));
-            let (_, answers) = ask(local, known, &heads, 0..=0).await?.ok()?;
+            let (_, answers, _) = ask(local, known, &heads, 0..=0).await?.ok()?;
             for ((head, time), answer) in probes.into_iter().zip(answers) {
                 let range = open.get_mut(&head.stream)?;
                 if answer.is_some() {
@@ -97,16 +100,28 @@ impl Common {
         loop {
             let until = self.since.saturating_add(self.period_s);
             let answer = ask(local, known, &self.heads, self.since..=until).await;
-            let Some(Ok((time, answers))) = answer else {
+            let Some(Ok((time, answers, names))) = answer else {
                 // With no answer too, since the search of busy circles may have taken too long.
                 self.period_s = Some(self.period_s / 2).filter(|it| *it > 0)?;
                 answer.map(drop)?;
                 continue;
             };
-            let rows = news(&local.glance()?.group, &self.heads, answers);
+            let copy = local.glance()?.group;
+            let rows = news(&copy, &self.heads, answers);
+            let is_held = |(stream, slot): &(StreamId, u64)| {
+                let head = self.heads.binary_search_by_key(stream, |it| it.stream);
+                head.is_ok_and(|at| *slot <= self.heads[at].position)
+                    && copy.streams.get(stream).is_some_and(|it| it.holds_name_at(*slot))
+            };
+            let names = Vec::from_iter(names.into_iter().filter(is_held));
+            drop(copy);
             for rows in rows.chunks(FORETOLD_MAX) {
                 let withhold = Command::Withhold { tenure: local.id, rows: rows.to_vec() };
                 local.shard().propose(&withhold).await.ok()?;
+            }
+            for names in names.chunks(FORETOLD_MAX) {
+                let strip = Command::StripNames { tenure: local.id, slots: names.to_vec() };
+                local.shard().propose(&strip).await.ok()?;
             }
             (self.since, self.period_s) = (until.min(time), PERIOD_S_MAX.min(2 * self.period_s));
             if until >= time {
@@ -138,22 +153,35 @@ async fn ask(
     known: &Known,
     heads: &[Head],
     period: RangeInclusive<Time>,
-) -> Option<Result<(Time, Ranges), ()>> {
+) -> Option<Result<(Time, Ranges, BTreeSet<(StreamId, u64)>), ()>> {
     let link = Peer::new(local.replica(), &authority_of(local.replica(), known)?);
-    let (mut earliest, mut all) = (None, Vec::new());
+    let (mut earliest, mut all, mut all_names) = (None, Vec::new(), BTreeSet::new());
+    let own = local.glance()?.group.tenure.chain.clone();
     for heads in heads.chunks(HEADS_MAX) {
         let (tenure, period) = (TenureId::current(&known.chain), period.clone());
-        let request = PeerRequest::PurgedIn { tenure, heads: heads.to_vec(), period };
+        let branch = own.fork(&known.chain).map(|fork| own.part(fork as u32, None));
+        let request = PeerRequest::PurgedIn { tenure, heads: heads.to_vec(), period, branch };
         match local.authority.call_peer(&link, request).await? {
-            Heard::Peer(PeerFrame::Purged { time, ranges }) if ranges.len() == heads.len() => {
+            Heard::Peer(PeerFrame::Purged { time, ranges, names })
+                if ranges.len() == heads.len() =>
+            {
                 earliest.get_or_insert(time);
                 all.extend(ranges);
+                all_names.extend(names);
             }
             Heard::Peer(PeerFrame::No) => return Some(Err(())),
             _ => return None,
         }
     }
-    Some(Ok((earliest?, all)))
+    Some(Ok((earliest?, all, all_names)))
+}
+
+/// Whether `server` has been given the group on `branch`, which `chain` has beaten.
+fn has_held_on(chain: &Chain, branch: &ChainPart, server: PublicKey) -> bool {
+    chain.rival(branch).is_some_and(|it| {
+        chain.contest(&it) == Contest::Loses
+            && (it.has_had_standby(server) || has_governed(&it, server))
+    })
 }
 
 impl LocalTenure {
@@ -175,7 +203,7 @@ impl LocalTenure {
     /// The successor's end.
     pub(crate) async fn purged_in(
         &self,
-        caller: PublicKey,
+        (caller, branch): (PublicKey, Option<ChainPart>),
         heads: Vec<Head>,
         period: RangeInclusive<Time>,
     ) -> Answer<PeerFrame> {
@@ -189,14 +217,18 @@ impl LocalTenure {
         let own = chain.tenures().iter().rev().skip(1).filter(|it| it.server == caller);
         let first_loss = own.map(|it| it.loss).min();
         if first_loss.is_none()
-            && !chain.knows_of_standby(caller)
+            && !chain.has_had_standby(caller)
             && keepers.iter().all(|it| it.hint.server != caller || it.is_abandoned())
         {
-            return Ok(PeerFrame::No);
+            let chain = chain.clone();
+            let has_held = move || branch.is_some_and(|it| has_held_on(&chain, &it, caller));
+            if !self.replica().host.threads.read(has_held).await {
+                return Ok(PeerFrame::No);
+            }
         }
         let has_loss = chain.current().loss > first_loss.unwrap_or(0);
         let read = move |archive: &_, reach| {
-            let mut ranges = vec![None; heads.len()];
+            let (mut ranges, mut names) = (vec![None; heads.len()], Vec::new());
             for (head, answer) in heads.iter().zip(&mut ranges) {
                 let stream = group.streams.get(&head.stream);
                 let Some(stream) = stream.filter(|it| has_loss || it.tip().is_group_wide()) else {
@@ -215,8 +247,12 @@ impl LocalTenure {
                 }
                 let purged = answer.insert(reader.purged_by(commits, head.position + 1)?);
                 purged.truncate(MISSING_RANGES_MAX);
+                let stripped = reader.stripped_in(purged, SEARCHED_MAX)?;
+                names.extend(
+                    stripped.into_iter().take(MISSING_RANGES_MAX).map(|it| (head.stream, it)),
+                );
             }
-            Ok(PeerFrame::Purged { time, ranges })
+            Ok(PeerFrame::Purged { time, ranges, names })
         };
         Ok(self.shard().state.read_at_leisure(read).await?)
     }

@@ -69,7 +69,8 @@ impl Group {
         };
         let signer = ours.last_shared(&rival);
         let evidence = ours.evidence_against(&rival);
-        let is_wanted = knowledge.finder.directory.wanted.is_some_and(|wanted| rival.has(wanted));
+        let is_wanted =
+            knowledge.finder.directory.wanted.is_some_and(|wanted| rival.goes_on_from(wanted));
         let is_disowned = source.is_some_and(|source| source.server() == ours.current().server);
         let is_taken =
             (is_wanted || is_disowned) && knowledge.served_after(signer.number).is_empty();
@@ -96,7 +97,7 @@ impl Group {
             // The link that this group was made from may have been false.
             if directory.usable().is_none() {
                 directory.least_tenure = directory.least_tenure.min(link.tenure);
-                directory.wanted = directory.lacking(link.last);
+                directory.want(link.last);
             }
             directory.tenure() >= link.tenure && directory.lacking(link.last) == directory.wanted
         };
@@ -125,8 +126,7 @@ impl Group {
     }
 
     pub(crate) fn want(&self, link: &InviteLink) {
-        let directory = &mut self.finder().directory;
-        directory.wanted = directory.lacking(link.last);
+        self.finder().directory.want(link.last);
     }
 
     /// Follows `chain`, unless the one known goes further on the same branch. If that means giving

@@ -69,6 +69,16 @@ impl Directory {
         self.chain.as_ref().map_or(0, |chain| chain.records().len() as u32)
     }
 
+    /// Takes no chain that does not go on from a link's `record`. A branch that was left may have had more tenures.
+    pub fn want(&mut self, record: Option<Hash>) {
+        self.wanted = self.lacking(record);
+        let is_left =
+            |it: &mut Hash| self.chain.as_ref().is_some_and(|chain| chain.goes_on_from(*it));
+        if self.wanted.take_if(is_left).is_some() {
+            self.least_tenure = 0;
+        }
+    }
+
     /// `record`, unless the chain has it.
     pub fn lacking(&self, record: Option<Hash>) -> Option<Hash> {
         record.filter(|record| self.chain.as_ref().is_none_or(|chain| !chain.has(*record)))
@@ -169,8 +179,8 @@ impl Directory {
             self.least_tenure = self.least_tenure.min(new.current().number);
         }
         self.chain = chain.map(Arc::new).or(self.chain.take());
+        self.want(self.wanted);
         let Some(chain) = &self.chain else { return false };
-        self.wanted.take_if(|wanted| chain.has(*wanted));
         let server = chain.current().server;
         // A former authority keeps the chain for good, so it stays a source.
         if let Some(former) = self.card.take_if(|card| card.value.hint.server != server) {

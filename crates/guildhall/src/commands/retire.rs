@@ -25,7 +25,8 @@ impl Retire {
     pub fn run(self, output: Output) -> Outcome {
         let ask = |line, key: &_| operator::give::<Retirement>(line, key, Order::Retire);
         let (_, found) = self.recipient.first_to_take("no replica could tell", START_ALL, ask)?;
-        let is_needed = !found.needed.is_empty() || !found.unanswered.is_empty();
+        let is_needed =
+            !found.needed.is_empty() || !found.unanswered.is_empty() || found.was_restored;
         let is_over = found.held.is_empty() && (self.anyway || !is_needed);
         let lead = if is_over { "STRANDED" } else { "owed" };
         let held = found.held.iter().map(|group| format!("still here: group {group}"));
@@ -35,16 +36,18 @@ impl Retire {
         let unanswered = found.unanswered.iter().map(|(group, server)| {
             format!("unknown: group {group}, whose authority {} gave no answer", short(server))
         });
+        let restored = found.was_restored.then(|| {
+            "unknown: this server was restored, and may have forgotten groups of its users"
+                .to_owned()
+        });
         let verdict = is_over.then(|| match is_needed {
             true => "Switched off, this server strands those listed.".to_owned(),
-            false => {
-                "This server is safe to switch off for members with a home. One with none, who \
-                      has not used a group since it left, may know no other server: give them a \
-                      new link, or `guildhall group show GROUP --server SERVER`."
-                    .to_owned()
-            }
+            false => "This server is safe to switch off.".to_owned(),
         });
-        output.emit_lines(&found, held.chain(needed).chain(unanswered).chain(verdict))?;
+        output.emit_lines(
+            &found,
+            held.chain(needed).chain(unanswered).chain(restored).chain(verdict),
+        )?;
         if !found.held.is_empty() {
             return Err(Failure::new(Kind::Refused, "this server still has groups").next(
                 "have each owner run `guildhall handoff GROUP SERVER`; `guildhall status` shows \
@@ -59,7 +62,7 @@ impl Retire {
 }
 
 fn describe(dependents: &Dependents) -> impl Iterator<Item = String> {
-    let Dependents { members, untold_homes, named } = dependents;
+    let Dependents { members, untold_homes, named, has_homeless } = dependents;
     let own = (*members > 0).then(|| format!("members whose home this server is: {members}"));
     let homes = named.iter().map(|Hint { server, addresses }| {
         // They come from another server.
@@ -70,7 +73,13 @@ fn describe(dependents: &Dependents) -> impl Iterator<Item = String> {
         format!("the members of home {server}, which has not been told at {place}")
     });
     let more = untold_homes.saturating_sub(named.len() as u64);
-    own.into_iter().chain(homes).chain((more > 0).then(|| format!("those of {more} more homes")))
+    let homeless = has_homeless.then(|| {
+        "members with no home, who may know no other server: give them a new link".to_owned()
+    });
+    own.into_iter()
+        .chain(homeless)
+        .chain(homes)
+        .chain((more > 0).then(|| format!("those of {more} more homes")))
 }
 
 #[derive(clap::Args)]

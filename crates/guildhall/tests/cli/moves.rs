@@ -93,8 +93,9 @@ fn a_member_with_no_home_is_not_promised_a_way_past_a_retirement() {
     let (bob, operator) = (world.member("bob", &link), world.user("op"));
     ada.ok(&format!("handoff Guild {}", frost.hint));
     let retire = format!("server retire {}", config(&ember));
-    eventually("it is safe", || operator.run(&retire, b"").0 == 0);
-    assert!(operator.ok(&retire).contains("may know no other server"));
+    eventually("the copy is erased", || operator.run(&retire, b"").1.starts_with("owed"));
+    operator.fails(&retire, Kind::Refused, "may still need this server");
+    assert!(operator.ok(&format!("{retire} --anyway")).contains("may know no other server"));
     stop_all(&mut ember, Signal::KILL);
     bob.fails("--timeout 2s send Guild lost", Kind::Unreachable, "");
     bob.ok(&format!("group show Guild --server {}", frost.hint));

@@ -29,6 +29,8 @@ pub fn save(batch: &mut Batch, space: Space, old: Option<&Names>, new: &State) {
     let none = Names::default();
     let old = old.unwrap_or(&none);
     let changed = new.names.added_since(old).chain(new.names.dropped_since(old));
+    let awaited = new.names.awaited.keys().filter(|it| !old.awaited.contains_key(*it));
+    let changed = changed.chain(awaited.map(|(_, slot)| *slot));
     for index in BTreeSet::from_iter(changed.map(|position| position / PAGE_POSITIONS)) {
         let users = new.names.users_in(index * PAGE_POSITIONS..(index + 1) * PAGE_POSITIONS);
         let page = Vec::from_iter(users.filter_map(|user| {

@@ -93,6 +93,12 @@ impl Purges {
         self.latest = self.latest.min(head);
     }
 
+    /// As [`Self::strip`], for the `purge` that would follow the stream's head.
+    pub fn strip_ahead(&mut self, slot: u64, purge: u64) {
+        self.stripped.insert(slot, purge);
+        self.latest = purge - 1;
+    }
+
     /// Forgets that purges from `size` on have covered `ranges`, so that another can take their place.
     pub fn take_back(&mut self, ranges: impl Iterator<Item = Positions>, size: u64) {
         let (pending, latest) = (std::mem::take(&mut self.pending), self.latest);

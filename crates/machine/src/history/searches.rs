@@ -52,6 +52,24 @@ impl Reader<'_> {
         Ok(open.start)
     }
 
+    /// The slots that have lost a name or a topic, among the first `most` in `ranges`.
+    pub fn stripped_in(&self, ranges: &[Positions], mut most: u64) -> Result<Vec<u64>, ReadError> {
+        let mut found = Vec::new();
+        for range in ranges {
+            let mut unread = range.start..range.end.min(range.start + most);
+            most -= unread.end - unread.start;
+            while !unread.is_empty() {
+                let slots = self.slots(unread.clone(), SCAN_BYTES)?;
+                let is_stripped =
+                    |it: &(u64, &[u8])| matches!(decode(it.1), Ok(Slot::Stripped { .. }));
+                found
+                    .extend(unread.clone().zip(slots.encoded()).filter(is_stripped).map(|it| it.0));
+                unread.start += slots.count().max(1);
+            }
+        }
+        Ok(found)
+    }
+
     /// What the `commits` purge of the first `size` slots.
     pub fn purged_by(
         &self,

@@ -73,8 +73,8 @@ fn is_allowed(before: &[Step], step: Step) -> bool {
                 standby.take_if(|it| *it == server);
             }
             Step::Loss(server, ..) => {
+                servers.extend(standby.take());
                 servers.push(server);
-                standby = None;
             }
             Step::PassToAda => signer = "ada",
             Step::RecoveryKey => signer = "recovery",
@@ -213,6 +213,12 @@ pub fn chains() -> Vec<(&'static str, Vec<Record>, Option<&'static str>)> {
         ("an order from before a weak reopening", altered(&then(&new, &[weak]), "a", &early), None),
         ("one from before the owner's next", altered(&then(&new, &[withdrawn]), "a", &early), link),
         ("a rescue", after(&new, &[named], rescue), None),
+        ("one by a standby that a loss passed over", after(&new, &[named, ordered], rescue), None),
+        (
+            "one by a standby that was dismissed before a loss",
+            after(&new, &[named, Step::Standby(None), ordered], rescue),
+            link,
+        ),
         ("a rescue by a stranger", after(&new, &[], rescue), link),
         ("a reopening by a handoff's target", entrusted(&new, "tenure", true), None),
         ("one that it entrusted to itself", entrusted(&new, "b", true), signature),

@@ -1,73 +1,81 @@
-//! Members, links and names that a move or a loss leaves behind.
+//! Tails, orders and topics that a move or a loss leaves behind.
 
-use guildhall_client::{Options, View};
-use guildhall_protocol::Policy;
+use futures::{StreamExt, stream};
+use guildhall_protocol::{Policy, Record, Request, Setting};
 
 use crate::harness::*;
 use crate::stage::*;
 
-/// A group with a whole standby, and a member's home. Those two are then parted from its server.
-async fn split() -> (Scene, [Site; 2]) {
+/// A group with a whole standby, and a member's home.
+async fn guarded() -> (Scene, Site, Site) {
     let scene = Scene::new(Policy::Full).await;
     let (standby, home) = (scene.site("standby").await, scene.home("home").await);
     scene.join(&scene.resident(&home).await).await;
-    scene.owner.set_name("REGRETTED").await.unwrap();
+    scene.owner.set(scene.stream, Setting::Topic("REGRETTED".into())).await.unwrap();
     scene.owner.set_standby(Some(&standby.hint())).await.unwrap();
     sleep(seconds(5)).await;
-    [&standby, &home].iter().for_each(|site| part(&scene, &scene.first, site));
-    (scene, [standby, home])
+    (scene, standby, home)
 }
 
 #[test]
-#[should_panic(expected = "K87: the stopped copy keeps a purged name")]
-fn a_stopped_copy_erases_a_name_that_its_successor_purges() {
+#[should_panic(expected = "K87: the stopped copy keeps its own topic")]
+fn a_stopped_copy_erases_its_present_topic_once_its_successor_purges_that() {
     run(async {
-        let (scene, _sites) = split().await;
+        let (scene, standby, _home) = guarded().await;
+        part(&scene, &scene.first, &standby);
         let end = scene.say("only here").await;
         scene.owner.rescue(None).await.unwrap();
         scene.world.heal();
-        scene.owner.set_name("better").await.unwrap();
+        scene.owner.set(scene.stream, Setting::Topic("better".into())).await.unwrap();
         scene.owner.retract(scene.stream, end - 2).await.unwrap();
         sleep(seconds(120)).await;
+        assert_eq!(standby.files_with(b"REGRETTED"), []);
         let files = scene.first.files_with(b"REGRETTED");
-        assert!(files.is_empty(), "K87: the stopped copy keeps a purged name");
+        assert!(files.is_empty(), "K87: the stopped copy keeps its own topic");
     });
 }
 
 #[test]
-#[should_panic(expected = "K1032: the link of the branch that was left is dead")]
-fn a_link_of_a_branch_that_was_settled_away_works_once_its_invite_is_repeated() {
+#[should_panic(expected = "K926: the witness has set the rescue off")]
+fn a_rescue_that_failed_stays_undone_when_a_witness_returns_with_its_record() {
     run(async {
-        let (scene, sites) = split().await;
-        let device = scene.device(&key_of("owner"), Options::default());
-        for site in &sites {
-            site.each(|node| scene.world.cut(device.node.address(), node.address()));
-        }
-        device.group.hand_off(&scene.first.hint()).await.unwrap();
-        let link = device.group.invite(&[scene.stream], HOUR, None).await.unwrap();
-        scene.first.each(|node| scene.world.cut("owner:0", node.address()));
-        scene.owner.rescue(None).await.unwrap();
-        scene.world.heal();
-        sleep(seconds(60)).await;
-        scene.owner.settle(&sites[0].hint()).await.unwrap();
-        device.group.snapshot().await.unwrap();
-        device.group.repeat(&device.group.lost()[0]).await.unwrap().unwrap();
-        let joined = scene.user().group.join(&link, &View::default()).await;
-        assert!(joined.is_ok(), "K1032: the link of the branch that was left is dead");
+        let (scene, standby, home) = guarded().await;
+        scene.first.crash_all();
+        home.alter(|called, response| match called.request() {
+            Some(Request::Compare { chain: Some(chain), .. })
+                if matches!(chain.records.last(), Some(Record::Loss(_))) =>
+            {
+                response.filter(|_| async { false }).chain(stream::pending()).boxed()
+            }
+            Some(Request::Vouch { .. }) => stream::pending().boxed(),
+            _ => response,
+        });
+        let die = async {
+            sleep(seconds(2)).await;
+            home.crash_all();
+        };
+        assert!(tokio::join!(scene.owner.rescue(None), die).0.is_err());
+        scene.first.start_all().await;
+        scene.say("meanwhile").await;
+        home.start_all().await;
+        sleep(seconds(120)).await;
+        assert!(standby.status(0).groups == 0, "K926: the witness has set the rescue off");
     });
 }
 
 #[test]
-#[should_panic(expected = "K312: the member has lost the way")]
-fn a_member_with_no_home_finds_a_group_whose_old_server_was_safe_to_retire() {
+#[should_panic(expected = "K1271: the tail carried nothing")]
+fn an_open_tail_carries_a_parted_handoff_although_its_home_cannot_reach_the_target() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
-        let absent = scene.member().await;
-        let _second = scene.hand_off("second").await;
-        sleep(seconds(60)).await;
-        if scene.first.server(0).retirement().await.unwrap() == <_>::default() {
-            scene.first.crash_all();
-        }
-        assert!(absent.group.snapshot().await.is_ok(), "K312: the member has lost the way");
+        let home = scene.home("home").await;
+        let mut session = scene.join(&scene.resident(&home).await).await;
+        let strike = |target: &Site| {
+            [&scene.first, &home].iter().for_each(|site| part(&scene, site, target));
+            target.each(|node| scene.world.cut("owner:0", node.address()));
+        };
+        let target = release(&scene, <_>::default(), strike).await;
+        read_for(&mut session, seconds(25)).await;
+        assert!(target.status(0).groups == 1, "K1271: the tail carried nothing");
     });
 }

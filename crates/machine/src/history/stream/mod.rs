@@ -272,6 +272,15 @@ impl Stream {
         }
     }
 
+    /// The same for the name or topic at `slot`, which already awaits a purge at the stream's end.
+    pub(crate) fn strip_ahead(&mut self, slot: u64) {
+        let purge = self.size();
+        self.ledger.strip_ahead(slot, purge);
+        self.purges.strip_ahead(slot, purge);
+        self.purge_open_block();
+        self.memo = Memo::default();
+    }
+
     /// The purges that it awaits are lost.
     pub(crate) fn cease_to_owe(&mut self) {
         let (owed, size) = (std::mem::take(&mut self.owed), self.size());

@@ -15,7 +15,8 @@ async fn retirement(site: &Site) -> Retirement {
 
 fn needing(scene: &Scene, members: u64, homes: &[&Site]) -> Retirement {
     let named = Vec::from_iter(homes.iter().map(|home| home.hint()));
-    let dependents = Dependents { members, untold_homes: named.len() as u64, named };
+    let dependents =
+        Dependents { members, untold_homes: named.len() as u64, named, has_homeless: false };
     Retirement { needed: vec![(scene.owner.id(), dependents)], ..Retirement::default() }
 }
 
@@ -64,7 +65,9 @@ fn a_server_is_needed_while_it_is_a_members_home() {
                 .write(scene.stream, Content::SetProfile(Profile::default()))
                 .await
                 .unwrap();
-            assert_eq!(retirement(site).await, Retirement::default());
+            let homeless = (scene.owner.id(), Dependents { has_homeless: true, ..<_>::default() });
+            let needed = Vec::from_iter((site.key() == scene.first.key()).then_some(homeless));
+            assert_eq!(retirement(site).await, Retirement { needed, ..<_>::default() });
         }
     });
 }
@@ -117,7 +120,10 @@ fn a_restored_home_hears_again_of_a_group_that_was_joined_after_its_backup() {
         sleep(seconds(30)).await;
         keeper.restore(&home, &[0]).await;
         sleep(seconds(10)).await;
-        assert_eq!(retirement(&home).await, needing(&scene, 1, &[]));
+        assert_eq!(
+            retirement(&home).await,
+            Retirement { was_restored: true, ..needing(&scene, 1, &[]) }
+        );
     });
 }
 

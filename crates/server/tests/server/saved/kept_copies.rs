@@ -1,6 +1,6 @@
 //! A copy with commits that no other has is neither passed over nor erased, and keeps no purged text.
 
-use guildhall_client::Error;
+use guildhall_client::{Error, Options};
 use guildhall_host::Route;
 use guildhall_protocol::*;
 use guildhall_server::peers::{PeerFrame, PeerRequest, TenureId};
@@ -229,15 +229,18 @@ fn no_refused_order_shows_whether_a_former_standby_keeps_a_copy() {
             sleep(seconds(90)).await;
             assert_eq!(standby.status(0).superseded_groups.len(), usize::from(is_kept));
             let chain = scene.owner.chain().unwrap();
-            let ask = async |order| {
-                let (chain, choice) = (chain.part(0, None), CopyChoice::Named);
+            let ask = async |order, choice| {
+                let chain = chain.part(0, None);
                 let request = Request::Reopen { chain, order, cosignature: None, choice };
                 scene.wire(None).call((standby, 0), &request).await
             };
-            for signer in ["stranger", "owner"].map(key_of) {
-                let answer = ask(signer.sign(chain.loss_order(standby.key()))).await;
+            // The owner's order that names this copy is not refused.
+            let choices = [CopyChoice::Named, CopyChoice::Newest(None), CopyChoice::Rescue];
+            for (signer, choice) in ["stranger", "owner", "owner"].map(key_of).iter().zip(choices) {
+                let answer =
+                    ask(signer.sign(chain.loss_order(standby.key())), choice.clone()).await;
                 assert_eq!(answer, Frame::Problem(Problem::NotAllowed));
-                let answer = ask(signer.sign(stale.clone())).await;
+                let answer = ask(signer.sign(stale.clone()), choice).await;
                 assert!(matches!(answer, Frame::Chain(it) if it.records == chain.records()));
             }
         });
@@ -258,11 +261,71 @@ fn no_refusal_shows_a_former_server_how_a_circle_has_grown() {
         for (head, count) in heads.into_iter().zip([1, 700]) {
             let last = scene.repeat(head.stream, "later", count).await;
             owner.retract(head.stream, last).await.unwrap();
-            let request =
-                PeerRequest::PurgedIn { tenure, heads: vec![head; 256], period: 0..=Time::MAX };
+            let request = PeerRequest::PurgedIn {
+                tenure,
+                heads: vec![head; 256],
+                period: 0..=Time::MAX,
+                branch: None,
+            };
             let wire = scene.wire(Some(scene.first.key()));
             let answer = wire.raw((&it.standby, 0), Route::Server, request.to_bytes()).await;
             assert_ne!(answer, PeerFrame::No.to_bytes());
         }
+    });
+}
+
+#[test]
+fn a_group_goes_back_to_the_copy_of_a_standby_that_a_reopening_passed_over() {
+    run(async {
+        let it = Guarded::new().await;
+        let scene = &it.scene;
+        restore_without(&it, scene.stream).await;
+        scene.owner.reopen(Some(&scene.first.hint())).await.unwrap();
+        let lost = scene.say("from the backup on").await;
+        sleep(seconds(30)).await;
+        scene.first.crash_all();
+        scene.owner.reopen(Some(&it.standby.hint())).await.unwrap();
+        let texts = texts(&history(&it.member.group, scene.stream).await);
+        assert_eq!(texts.last().unwrap(), "AFTER THE BACKUP");
+        assert!(scene.say("back").await > lost);
+        scene.audit().await;
+    });
+}
+
+#[test]
+fn a_standby_of_a_branch_that_is_settled_away_keeps_its_copy_follows_purges_and_can_go_on() {
+    run(async {
+        let Guarded { scene, standby, home, .. } = &Guarded::new().await;
+        let (other, regretted) = (scene.site("other").await, scene.say("REGRETTED").await);
+        let device = scene.device(&key_of("owner"), Options::default());
+        sleep(seconds(2)).await;
+        for site in [standby, home] {
+            [&scene.first, &other].iter().for_each(|it| part(scene, it, site));
+            site.each(|node| scene.world.cut(device.node.address(), node.address()));
+        }
+        device.group.set_standby(Some(&other.hint())).await.unwrap();
+        for _ in 0..3 {
+            device.group.hand_off(&scene.first.hint()).await.unwrap();
+        }
+        device.group.send_text(scene.stream, "ON THE LEFT BRANCH").await.unwrap();
+        sleep(seconds(5)).await;
+        scene.first.each(|node| scene.world.cut("owner:0", node.address()));
+        scene.owner.rescue(None).await.unwrap();
+        scene.world.heal();
+        sleep(seconds(60)).await;
+        scene.first.crash_all();
+        scene.owner.settle(&standby.hint()).await.unwrap();
+        let request = Request::Compare { group: scene.owner.id(), chain: None };
+        let answer = scene.wire(None).call((standby, 0), &request).await;
+        let Frame::Branches { chain, .. } = answer else { panic!("{answer:?}") };
+        show(scene, &other, chain).await;
+        scene.owner.retract(scene.stream, regretted).await.unwrap();
+        sleep(seconds(120)).await;
+        assert!(holds(&other, "ON THE LEFT BRANCH"));
+        assert!(!holds(&other, "REGRETTED"));
+        standby.crash_all();
+        scene.owner.reopen(Some(&other.hint())).await.unwrap();
+        let texts = texts(&history(&scene.owner, scene.stream).await);
+        assert_eq!(texts.last().unwrap(), "ON THE LEFT BRANCH");
     });
 }

@@ -34,6 +34,7 @@ pub mod sick_disks;
 mod standby_clocks;
 pub mod standbys;
 pub mod stored_losses;
+mod strays;
 mod superseded;
 pub mod swept_history;
 mod whole_backups;

@@ -1,0 +1,127 @@
+//! A move or a loss leaves no member, link or purged name behind.
+
+use futures::{FutureExt, StreamExt};
+use guildhall_client::{Options, View};
+use guildhall_protocol::Policy;
+
+use crate::harness::*;
+use crate::stage::*;
+
+/// A group with a whole standby, and a member's home. Those two are then parted from its server.
+async fn split() -> (Scene, [Site; 2]) {
+    let scene = Scene::new(Policy::Full).await;
+    let (standby, home) = (scene.site("standby").await, scene.home("home").await);
+    scene.join(&scene.resident(&home).await).await;
+    scene.owner.set_name("REGRETTED").await.unwrap();
+    scene.owner.set_standby(Some(&standby.hint())).await.unwrap();
+    sleep(seconds(5)).await;
+    [&standby, &home].iter().for_each(|site| part(&scene, &scene.first, site));
+    (scene, [standby, home])
+}
+
+#[test]
+fn a_stopped_copy_erases_a_name_that_its_successor_purges() {
+    run(async {
+        let (scene, sites) = split().await;
+        let end = scene.say("only here").await;
+        scene.owner.rescue(None).await.unwrap();
+        scene.world.heal();
+        scene.owner.set_name("better").await.unwrap();
+        scene.owner.retract(scene.stream, end - 2).await.unwrap();
+        sleep(seconds(120)).await;
+        let files = scene.first.files_with(b"REGRETTED");
+        assert!(files.is_empty(), "the stopped copy keeps a purged name");
+        let keeper = Keeper::new(&scene.world, "kept", &scene.first);
+        keeper.back_up().await.unwrap();
+        sites[0].crash_all();
+        keeper.restore(&scene.first, &[0]).await;
+        scene.owner.reopen(Some(&scene.first.hint())).await.unwrap();
+        assert_eq!(texts(&history(&scene.owner, scene.stream).await), ["only here"]);
+        scene.audit().await;
+        let _third = scene.hand_off("third").await;
+        scene.audit().await;
+    });
+}
+
+#[test]
+fn a_link_of_a_branch_that_was_settled_away_works_once_its_invite_is_repeated() {
+    run(async {
+        let (scene, sites) = split().await;
+        let device = scene.device(&key_of("owner"), Options::default());
+        for site in &sites {
+            site.each(|node| scene.world.cut(device.node.address(), node.address()));
+        }
+        for _ in 0..3 {
+            device.group.hand_off(&scene.first.hint()).await.unwrap();
+        }
+        let link = device.group.invite(&[scene.stream], HOUR, None).await.unwrap();
+        scene.first.each(|node| scene.world.cut("owner:0", node.address()));
+        scene.owner.rescue(None).await.unwrap();
+        scene.world.heal();
+        sleep(seconds(60)).await;
+        scene.owner.settle(&sites[0].hint()).await.unwrap();
+        device.group.snapshot().await.unwrap();
+        device.group.repeat(&device.group.lost()[0]).await.unwrap().unwrap();
+        let joined = scene.user().group.join(&link, &View::default()).await;
+        assert!(joined.is_ok(), "the link of the branch that was left is dead");
+        scene.resident(&sites[1]).await.group.join(&link, &View::default()).await.unwrap();
+    });
+}
+
+#[test]
+fn a_member_with_no_home_finds_a_group_whose_old_server_was_safe_to_retire() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let absent = scene.member().await;
+        let _second = scene.hand_off("second").await;
+        sleep(seconds(60)).await;
+        if scene.first.server(0).retirement().await.unwrap() == <_>::default() {
+            scene.first.crash_all();
+        }
+        assert!(absent.group.snapshot().await.is_ok(), "the member has lost the way");
+    });
+}
+
+#[test]
+fn a_newcomer_hears_of_a_rescue_from_a_distant_standby_although_the_old_server_answers_first() {
+    for has_witness in [false, true] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let (standby, home) = (scene.site("standby").await, scene.home("home").await);
+            if has_witness {
+                scene.join(&scene.resident(&home).await).await;
+            }
+            scene.owner.set_standby(Some(&standby.hint())).await.unwrap();
+            sleep(seconds(5)).await;
+            let link = scene.owner.invite(&[scene.stream], HOUR, None).await.unwrap();
+            sleep(seconds(5)).await;
+            for site in [&scene.first, &home] {
+                part(&scene, &standby, site);
+                site.each(|node| scene.world.cut("owner:0", node.address()));
+            }
+            assert!(scene.owner.rescue(None).await.is_err());
+            standby.server(0).reopen_group(scene.owner.id(), true).await.unwrap();
+            standby
+                .alter(|_, response| response.then(|frame| sleep(ms(200)).map(|()| frame)).boxed());
+            let newcomer = scene.user().group;
+            newcomer.join(&link, &View::default()).await.unwrap();
+            assert_eq!(newcomer.chain().unwrap().current().server, standby.key(), "{has_witness}");
+        });
+    }
+}
+
+#[test]
+fn a_restored_home_may_not_retire_while_the_authority_of_a_forgotten_group_is_away() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.home("home").await;
+        let (member, keeper) =
+            (scene.resident(&home).await, Keeper::new(&scene.world, "kept", &home));
+        keeper.back_up().await.unwrap();
+        drop(scene.join(&member).await);
+        scene.first.crash_all();
+        keeper.restore(&home, &[0]).await;
+        let found = home.server(0).retirement().await.unwrap();
+        assert!(found != <_>::default(), "the restored home may retire");
+    });
+}
