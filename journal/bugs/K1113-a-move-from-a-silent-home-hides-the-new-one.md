@@ -25,3 +25,4 @@ Such a group still gets the key if its server has another of the user's ([K1116]
 A group that is silent for the first try, and then takes the key from a home, also no longer shows the other home to the second.
 
 **Tests.** `a_move_that_the_former_home_missed_hides_no_group`, `a_home_that_only_a_roster_names_holds_up_every_replacement`, and its like in `clients/typescript/test/recovery.test.ts`.
+The silent group was since shown on real processes, and is **open**. Its expected failure is `a_home_that_only_a_silent_roster_named_holds_up_the_next_replacement`.

@@ -11,3 +11,11 @@ In the second world it must be served, or every restore would lock out each memb
 Its first request to any group of that server now ends the old key in all of them. Another home, and a standby that had the commit, do bring the key. A witness keeps only ticks, and this story has none.
 
 **Expected failure,** of the first story: `a_loss_at_a_home_that_is_the_authority_brings_no_key_back` in `crates/guildhall/tests/cli/stolen_devices.rs`.
+
+## Second reading
+
+A model that wrote none of this found that **the argument holds only if no other member saw the replacement.** Then nobody but the laptop knows.
+But the certificate is a commit, which members read. On real processes the owner read it, the server was restored, the owner wrote again, and the old key still wrote.
+An authority takes a certificate from anybody, so a member's client or home could bring it back. That would shorten the window in a group that is in use, and not close it. It was not tried.
+
+The manual said that a call to that server ends the old key. One that the server only relays, as a home, does not. The manual again says a call to the group, as 0.5.0's did.

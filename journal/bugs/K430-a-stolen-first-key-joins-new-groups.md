@@ -40,3 +40,10 @@ A server now also learns from [a join](K1116-a-server-forgets-a-key-that-came-by
 The true phrase does give the first key, but only through a hash, so showing that shows the phrase.
 
 **For new users it could be,** with a first key that commits to its recovery key. That needs signing with a raw scalar in both clients, new formats for phrases, key files and certificates, and a fold in which a row's recovery key can change. It was not built.
+
+## Second reading
+
+A model that wrote none of this agrees about the join: such a server has nobody to ask.
+
+**The lock-out is not shown to be impossible to undo.** Both keys' seeds are hashes of the phrase. A zero-knowledge proof could show that one phrase gives the first key and this recovery key, and show nothing else. A thief of the first key cannot make one.
+That would serve every user whose key came from a phrase, with no new keys. It needs such a proof over the hash and Ed25519 in both clients, and the new fold. So it is costly and untried. The argument does hold for a phrase that was added to an older key.

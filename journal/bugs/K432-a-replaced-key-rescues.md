@@ -35,3 +35,10 @@ A server that has the key from another group, or as the home, also commits it [b
 The expected failure is `a_rescue_brings_back_no_key_whose_replacement_only_the_lost_server_knew` in `crates/client/tests/client/keys.rs`.
 
 **Two windows could be closed, and were not.** A source that was given up, and is also the home, is not asked although it may live: asking would add 5 s to most rescues. And one command takes 1,024 keys that are news. In both cases the home submits the key once it hears of the new tenure.
+
+## Second reading
+
+A model that wrote none of this could not refute the argument: a loss must be able to begin without a home that is silent or unknown.
+For a home that the copy does not name, it covers only a window. On real processes, a user who registered after the backup had the old key back for 10 to 20 s, until that home brought the new one.
+
+In the two windows above a home could supply the key, so they break the manual's sentence. They are open bugs, with no argument and no expected failure.

@@ -86,3 +86,19 @@ These are looser, and were not restored.
 | `keptOrder` | A stop is now a right answer during a dispute, and the true history is demanded after the settlement. A server that stopped too long before that would pass. |
 | `partitions.ts`, `Partitions` | Faults strike during a settlement, so a repeat is fair: the simulation allows one, and the check 120 s. Each message must end up there once. A kept one that is listed as lost would pass. |
 | `judge/src/translate.rs` | Only entries with no text, of owners that the warrant names, are exempt. A needless one of that shape would pass. The judge should derive the grounds from its own record. |
+
+## The tests of replaced keys
+
+Another second reader, a model, read these.
+
+| Test | Verdict |
+|---|---|
+| cli `a_new_device_with_no_home…` | Rightly changed. Exit 6 in place of 8 says that nothing was done, which is now so. |
+| `a_group_that_is_listed_during_a_replacement…` | As strict. The vault now closes inside `replacement`, so the race moved there, and the test demands that the first reading missed the group. |
+| `recovery.test.ts`, "no home" | Stricter. It demands the refusal, and then the same doubt. |
+| "over its rate" | As strict for the announcement. A user whose only group is over its rate now gets an error from `replacement`, which no test shows. |
+| The test that restores ember runs last | Its demands are unchanged. The order hides a cost of K1118's fix: at a restored home, an app that does not set `isFirstHome` gets a doubt for new users. |
+| `docs/keys.md`, "while no home can supply the new one" | It says less than "while your home is silent", and no less than 0.5.0 did. What it gives up is K1115 and K432's unnamed home, where some window is unavoidable. Both must stay known issues. "Calls that server" was false, and is "calls the group" again. |
+
+That reader also changed `members_learn_new_addresses_by_whatever_they_do`, which nobody else has read. It killed the only witness as the server started, so the start rule rightly held the group. The member did have a working address.
+It now takes the member's state first, as before, and kills the witness once the owner has been served.

@@ -42,13 +42,23 @@ pub struct Account {
     opened: Vec<Opened>,
     home_lock: Option<File>,
     phrase: Option<Phrase>,
+    /// Whether a call to the home had gone unanswered by the last save.
+    has_home_failed: bool,
 }
 
 impl Account {
     pub fn new(output: Output, store: Store, options: Options) -> Self {
         let store = store.within(options.time_limit);
         let options = Options { joins: Arc::new(SavedJoins(store.clone(), output)), ..options };
-        Self { output, store, options, opened: Vec::new(), home_lock: None, phrase: None }
+        Self {
+            output,
+            store,
+            options,
+            opened: Vec::new(),
+            home_lock: None,
+            phrase: None,
+            has_home_failed: false,
+        }
     }
 
     /// Waits for its turn, which lasts until all is saved.
@@ -123,17 +133,7 @@ impl Account {
 
     /// Ends a command that has given the user a group or a home, which is to list all their groups.
     pub async fn deposit(&mut self) {
-        let deposit = async {
-            self.save()?;
-            let client = self.client(None)?;
-            let late = |_| Failure::new(Kind::Unreachable, "it has not answered in time");
-            let groups = self.saved_groups(&client)?;
-            let answer =
-                timeout(self.options.outage_limit, client.deposit(&client.options().name, &groups))
-                    .await;
-            Outcome::Ok(answer.map_err(late)??)
-        };
-        if let Err(Failure { kind, cause, .. }) = deposit.await
+        if let Err(Failure { kind, cause, .. }) = self.list_groups().await
             && kind != Kind::Local
         {
             self.output.warn(format_args!(
@@ -143,6 +143,38 @@ impl Account {
         if self.keys().is_ok_and(|it| it.reach.is_move_untold) {
             // If the profile cannot be written, they are only told again.
             _ = self.tell_former_homes().await;
+        }
+    }
+
+    /// Has the home list the saved groups. That stays due until it has answered.
+    pub async fn list_groups(&mut self) -> Outcome {
+        self.set_list_due(true);
+        self.save()?;
+        let client = self.client(None)?;
+        let groups = self.saved_groups(&client)?;
+        let deposit = client.deposit(&client.options().name, &groups);
+        let answer = match timeout(self.options.outage_limit, deposit).await {
+            Ok(answer) => answer.map_err(Failure::from),
+            Err(_) => Err(Failure::new(Kind::Unreachable, "it has not answered in time")),
+        };
+        self.set_list_due(answer.as_ref().is_err_and(|failure| failure.kind != Kind::Refused));
+        answer
+    }
+
+    /// Notes whether a later command must deposit. A profile that cannot be written holds nothing up.
+    pub fn set_list_due(&self, is_due: bool) {
+        let is_news =
+            |it: SavedKeys| it.keyring.recovery().is_some() && it.reach.is_list_due != is_due;
+        if self.keys().is_ok_and(is_news) && self.store.home().is_ok_and(|it| it.is_some()) {
+            _ = self.store.update_reach(|reach| reach.is_list_due = is_due);
+        }
+    }
+
+    /// Repeats a deposit that is due, unless the home has failed this command too.
+    async fn deposit_if_due(&mut self) {
+        let is_due = !self.options.direct && self.keys().is_ok_and(|it| it.reach.is_list_due);
+        if is_due && self.save().is_ok() && !self.has_home_failed {
+            self.deposit().await;
         }
     }
 
@@ -284,6 +316,7 @@ impl Account {
         let snapshot = snapshot?;
         self.opened.last_mut().into_iter().for_each(|it| it.is_located = true);
         self.saw(&snapshot);
+        self.deposit_if_due().await;
         Ok(Visit { group, snapshot, stream: id.stream() })
     }
 
@@ -351,6 +384,8 @@ impl Account {
             }
             let home = opened.group.client().profile().home;
             for incident in opened.group.take_incidents() {
+                self.has_home_failed |= Some(incident.server) == home
+                    && matches!(incident.fault, Fault::Call(_) | Fault::Silent);
                 match incident.fault {
                     Fault::Lied(_) => self.output.warn(incident),
                     Fault::Forked(evidence) => {

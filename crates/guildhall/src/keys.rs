@@ -36,6 +36,9 @@ pub struct Reach {
     /// A former home may not have the way to the present one.
     #[serde(default)]
     pub is_move_untold: bool,
+    /// The home may not have been asked to list all of this profile's groups.
+    #[serde(default)]
+    pub is_list_due: bool,
 }
 
 impl Reach {

@@ -66,9 +66,13 @@ impl Client {
 
     /// A copy reads it, so that the application misses no news that comes with the answer.
     async fn home_in(&self, group: &Group) -> Result<Option<PublicKey>, Error> {
+        // A group that shows no row is no sign of a move.
+        let own = self.profile().home;
         match Opener::bare().snapshot(&self.restore(group.state())).await {
-            Ok((shown, _)) => Ok(shown.streams().first().and_then(|it| it.member().profile.home)),
-            Err(Error::NotMember | Error::Blocked { .. }) => Ok(None),
+            Ok((shown, _)) => {
+                Ok(shown.streams().first().map_or(own, |it| it.member().profile.home))
+            }
+            Err(Error::NotMember | Error::Blocked { .. }) => Ok(own),
             Err(error) => Err(error),
         }
     }

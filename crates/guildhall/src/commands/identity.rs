@@ -79,20 +79,20 @@ impl IdentityCommand {
             Self::Register { server, handle, token } => {
                 account.ensure_key()?;
                 account.hold_home(Hold::Change)?;
-                settle(account, Some(Home { server, handle }), token)
+                change(account, Some(Home { server, handle }), token)
                     .await
                     .map(|()| account.prompt())
             }
             Self::Unregister => {
                 account.hold_home(Hold::Change)?;
                 let home = account.store.home()?.ok_or(Error::NoHome)?;
-                find_others_groups(account).await?;
+                find_others_groups(account, &[]).await?;
                 account.client(None)?.unregister(&home.handle).await?;
                 // The vault has gone too, and may have been the only list of another device's groups.
                 if account.store.has_recovery_key()? {
                     account.store.update_reach(|reach| reach.may_lack_groups = true)?;
                 }
-                settle(account, None, None).await.map_err(|it| {
+                settle(account, None, None, None).await.map_err(|it| {
                     it.next(
                         "your account is closed; tell the other groups later: guildhall home clear",
                     )
@@ -108,11 +108,11 @@ impl IdentityCommand {
                 let missing =
                     || Failure::usage("you have no handle yet").next("add --handle HANDLE");
                 let home = Home { server, handle: handle.ok_or_else(missing)? };
-                settle(account, Some(home), token).await
+                change(account, Some(home), token).await
             }
             Self::Home(HomeCommand::Clear) => {
                 account.hold_home(Hold::Change)?;
-                settle(account, None, None).await
+                change(account, None, None).await
             }
             Self::Name { group, name } => {
                 let visit = account.visit_named(&group).await?;
@@ -134,8 +134,19 @@ fn describe_home(home: Option<Home>) -> (serde_json::Value, String) {
 }
 
 /// Moves to `home`. Repeating it finishes a move that some group missed.
-async fn settle(account: &mut Account, home: Option<Home>, token: Option<String>) -> Outcome {
-    let found = find_others_groups(account).await;
+async fn change(account: &mut Account, home: Option<Home>, token: Option<String>) -> Outcome {
+    let former_homes = account.keys()?.reach.former_homes;
+    let found = find_others_groups(account, &former_homes).await;
+    settle(account, home, token, found.err()).await
+}
+
+/// The move itself. `missed` is why other devices' groups may not be among the saved ones.
+async fn settle(
+    account: &mut Account,
+    home: Option<Home>,
+    token: Option<String>,
+    mut missed: Option<Failure>,
+) -> Outcome {
     let client = account.client_at(home.clone(), None)?;
     if let Some(home) = &home {
         // An account that the home has lost may have listed other devices' groups.
@@ -165,13 +176,22 @@ async fn settle(account: &mut Account, home: Option<Home>, token: Option<String>
         account.as_newcomer();
     }
     account.store.move_home(home.as_ref())?;
+    // A replacement that passes this change needs a vault there. The deposit below warns of a failure.
+    _ = account.list_groups().await;
     // A join would now name the new home, so it need not wait for the other groups.
     account.share_home()?;
     let mut groups =
         BTreeMap::from_iter(account.joins().groups()?.into_iter().map(|id| (id, None)));
     groups.extend(account.groups()?.into_iter().map(|(id, name)| (id, Some(name))));
-    let mut missed = found.err();
-    for (id, failure) in tell_groups(account, &client, groups.keys().copied(), former).await {
+    let untold = loop {
+        let client = account.client(None)?;
+        let untold = tell_groups(account, &client, groups.keys().copied(), former.clone()).await;
+        // A replacement in this profile may have ended the key meanwhile.
+        if untold.is_empty() || account.keys()?.keyring.keys() == client.keyring().keys() {
+            break untold;
+        }
+    };
+    for (id, failure) in untold {
         let cause = &failure.cause;
         match &groups[&id] {
             Some(name) => account.output.warn(format_args!("{} was not told: {cause}", quoted(name))),

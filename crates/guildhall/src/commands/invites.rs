@@ -68,6 +68,9 @@ impl Join {
             Err(_) if group.state().heads().next().is_some() => account.keep_group(),
             Err(_) => {}
         }
+        if group.state().heads().next().is_some() {
+            account.set_list_due(true);
+        }
         // A signal may end the command while it prints. `finish` reports what cannot be saved.
         if account.save().is_ok() {
             account.joins().end(link.group);
@@ -101,6 +104,7 @@ impl Join {
             Err(failure) if failure.kind == Kind::Local => {
                 output.warn(format_args!("{joined}; {}", failure.cause));
             }
+            Err(failure) if failure.kind == Kind::OutputClosed => {}
             printed => printed.map_err(Failure::after_change)?,
         }
         account.deposit().await;

@@ -1,6 +1,9 @@
 //! The user's keys: the recovery phrase, a new device, and a key that must be replaced.
 
-use guildhall_client::{Client, Error, Group, Recovered, Untold};
+use std::collections::BTreeMap;
+
+use futures::future::join_all;
+use guildhall_client::{Client, Error, Group, Options, Recovered, Untold};
 use guildhall_protocol::{Hint, KeyError, Keyring, Refusal};
 use serde_json::json;
 
@@ -150,20 +153,36 @@ async fn restore(account: &mut Account, home: Option<Hint>) -> Outcome<String> {
     find(account, groups).await.map(|()| format!("Restored {}", client.user()))
 }
 
-/// With `--phrase`, saves the groups that only the user's other devices had.
-pub async fn find_others_groups(account: &mut Account) -> Outcome {
+/// With `--phrase`, saves the groups that only the user's other devices had. It fails unless the present
+/// home and each of `former_homes` has answered.
+pub async fn find_others_groups(account: &mut Account, former_homes: &[Hint]) -> Outcome {
     let Some(phrase) = account.given_phrase() else { return Ok(()) };
-    match Client::recover(phrase, environment(), account.client(None)?.options().clone()).await {
-        Ok(Recovered { mut groups, .. }) => {
-            let (saved, forgotten) = (account.store.groups()?, account.keys()?.reach.forgotten);
-            groups.retain(|it| {
-                !forgotten.contains(&it.id()) && saved.iter().all(|(id, _)| *id != it.id())
-            });
-            find(account, groups).await.and(account.save())
+    let options = account.client(None)?.options().clone();
+    let homes = options.home.iter().chain(former_homes).filter(|it| !it.addresses.is_empty());
+    let recover = |home: &Hint| {
+        Client::recover(
+            phrase,
+            environment(),
+            Options { home: Some(home.clone()), ..options.clone() },
+        )
+    };
+    let (mut groups, mut read) = (BTreeMap::new(), Ok(()));
+    for (home, answer) in homes.clone().zip(join_all(homes.map(recover)).await) {
+        match answer {
+            Ok(found) => groups.extend(found.groups.into_iter().map(|it| (it.id(), it))),
+            Err(Error::Keys(KeyError::NoAccount)) => {}
+            Err(error) => {
+                let what = format_args!(
+                    "your list of groups at {:.12} was not read (if that home is gone for good, change yours without --phrase)",
+                    home.server
+                );
+                read = Err(warn(account, what, error));
+            }
         }
-        Err(Error::Keys(KeyError::NoAccount | KeyError::NeedsHome)) => Ok(()),
-        Err(error) => Err(error.into()),
     }
+    let (saved, forgotten) = (account.store.groups()?, account.keys()?.reach.forgotten);
+    groups.retain(|id, _| !forgotten.contains(id) && saved.iter().all(|(it, _)| it != id));
+    find(account, groups.into_values().collect()).await.and(account.save()).and(read)
 }
 
 /// Saves those of `groups` that the user is in, with their names.

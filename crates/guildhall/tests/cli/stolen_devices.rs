@@ -1,5 +1,7 @@
 //! A replacement leaves no stolen device working, and does not lose the user's home.
 
+use std::fs::File;
+
 use guildhall::failure::Kind;
 use guildhall::local::LocalServer;
 use rustix::process::Signal;
@@ -7,6 +9,7 @@ use rustix::process::Signal;
 use crate::administration::admin;
 use crate::backups::{config, destroy};
 use crate::fixture::*;
+use crate::silent_servers::signal;
 
 /// A user who has registered at a home, and has saved their phrase.
 struct Bob {
@@ -422,4 +425,104 @@ fn a_home_of_one_on_a_copy_of_its_files_takes_no_list_for_whole() {
     stop_all(&mut bob.home, Signal::KILL);
     start(&mut bob.home);
     bob.laptop.with(&bob.phrase, "key replace", 0);
+}
+
+#[test]
+fn a_replacement_and_a_change_of_home_that_it_overtakes_both_succeed() {
+    let bob = Bob::new();
+    bob.laptop.ok(&format!("join {}", bob.link));
+    let (thief, next) = (bob.laptop.copied(&bob.world, "thief"), bob.world.server("den", 1));
+    let at_server = |it| bob.server.process_ids().into_iter().for_each(|id| signal(id, it));
+    at_server(Signal::STOP);
+    let change = format!("--timeout 10m home change {} --handle robert", next.hint);
+    let changing = bob.laptop.spawn(&change);
+    eventually("the profile has moved", || bob.laptop.column("home show", "handle") == ["robert"]);
+    // It must be stopped with no lock to itself.
+    let locks = ["home.lock", "lock"].map(|it| File::open(bob.laptop.profile.join(it)).unwrap());
+    locks.iter().for_each(|lock| lock.lock_shared().unwrap());
+    signal(changing.id(), Signal::STOP);
+    drop(locks);
+    at_server(Signal::CONT);
+    let (code, _, errors) = bob.laptop.run("key replace", bob.phrase.as_bytes());
+    signal(changing.id(), Signal::CONT);
+    assert_eq!(code, 0, "K1290: {errors}");
+    assert!(changing.wait().success(), "K1290: the change has failed");
+    assert!(is_shut_out(&thief));
+}
+
+/// Whether the laptop is misled once the phone has joined while the home was down, and run `line`.
+fn is_misled_by_an_unlisted_join(line: &str) -> bool {
+    let mut bob = Bob::new();
+    let phone = bob.laptop.copied(&bob.world, "phone");
+    stop_all(&mut bob.home, Signal::TERM);
+    phone.ok(&format!("join {}", bob.link));
+    start(&mut bob.home);
+    phone.ok(line);
+    bob.is_misled(&bob.laptop, &phone)
+}
+
+#[test]
+fn a_group_that_the_home_missed_is_listed_once_it_answers() {
+    assert!(!is_misled_by_an_unlisted_join("send Guild hi"), "K1291: the phone still writes");
+}
+
+#[test]
+#[should_panic(expected = "K1291: the phone still writes")]
+fn a_group_that_the_home_missed_gets_the_key_although_its_device_never_called_again() {
+    assert!(!is_misled_by_an_unlisted_join("group list"), "K1291: the phone still writes");
+}
+
+#[test]
+fn a_join_whose_output_nobody_reads_lists_its_group() {
+    let bob = Bob::new();
+    let (phone, (_, closed)) = (bob.laptop.copied(&bob.world, "phone"), std::io::pipe().unwrap());
+    assert!(
+        phone.command(&format!("join {}", bob.link)).stdout(closed).status().unwrap().success()
+    );
+    assert!(!bob.is_misled(&bob.laptop, &phone), "K1294: the phone still writes");
+}
+
+#[test]
+fn a_change_of_home_with_the_phrase_fails_until_it_has_read_the_former() {
+    let mut bob = Bob::new();
+    let (phone, next) = (bob.laptop.copied(&bob.world, "phone"), bob.world.server("den", 1));
+    phone.ok(&format!("join {}", bob.link));
+    let (former, change) = (bob.home_in_roster(), format!("--phrase home change {}", next.hint));
+    stop_all(&mut bob.home, Signal::TERM);
+    for _ in 0..2 {
+        let (code, ..) = bob.laptop.run(&format!("--timeout 3s {change}"), bob.phrase.as_bytes());
+        assert_eq!(code, Kind::Unreachable as i32, "K1292");
+    }
+    start(&mut bob.home);
+    bob.laptop.with(&bob.phrase, &change, 0);
+    assert!(bob.home_in_roster() != former);
+}
+
+#[test]
+fn a_group_that_the_user_has_left_is_no_sign_of_another_devices_move() {
+    let bob = Bob::new();
+    let next = bob.world.server("den", 1);
+    bob.laptop.ok(&format!("join {}", bob.link));
+    bob.laptop.ok("leave Guild");
+    bob.laptop.ok(&format!("home change {}", next.hint));
+    for _ in 0..2 {
+        let warning = bob.laptop.with(&bob.phrase, "key replace", 0);
+        assert!(!warning.contains("another device"), "K1293: {warning}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "K1113: the second try has no doubt")]
+fn a_home_that_only_a_silent_roster_named_holds_up_the_next_replacement() {
+    let mut bob = Bob::new();
+    bob.laptop.ok(&format!("join {}", bob.link));
+    let (phone, next) = (bob.laptop.copied(&bob.world, "phone"), bob.world.server("den", 1));
+    stop_all(&mut bob.home, Signal::TERM);
+    phone.ok(&format!("--timeout 5s home change {}", next.hint));
+    start(&mut bob.home);
+    stop_all(&mut bob.server, Signal::TERM);
+    bob.laptop.with(&bob.phrase, "--timeout 3s key replace", Kind::Unreachable as i32);
+    start(&mut bob.server);
+    let (code, ..) = bob.laptop.run("key replace", bob.phrase.as_bytes());
+    assert!(code != 0, "K1113: the second try has no doubt");
 }

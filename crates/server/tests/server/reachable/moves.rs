@@ -196,8 +196,10 @@ fn members_learn_new_addresses_by_whatever_they_do() {
             })
             .await;
 
-            other.crash_all();
             let (_device, group) = restored(&scene, &member, None);
+            // A server that has just started serves nobody until it has heard a witness.
+            scene.through(&scene.first, 0).snapshot().await.unwrap();
+            other.crash_all();
             let sent = group.send_text(scene.stream, "found").await;
             assert!(sent.is_ok(), "home {home}, tail {has_tail}: {sent:?}");
         });

@@ -1,0 +1,15 @@
+# K1291: a group that was joined while the home was down is never listed
+
+**Fixed once the device reaches its home again. Open until then.** Found by the third reviewer of keys, a model. The phone joined with its home down, got a warning, and later wrote through that home. `key replace` on the laptop exited 0, and the phone wrote on.
+Only [a decision](../decisions/whole-list-of-groups.md) admitted this. The manual promises otherwise.
+
+**Cause.** The command line repeated a failed deposit only at `key sync`, or with the next group. The page repeats it at each visit.
+
+**Fix.** The profile keeps that a deposit is due, from the join until the home has answered. Any command that opens a group repeats it, unless it is `--direct` or the home has just failed it.
+
+**Cost.** Two more writes of `keys.json` in a join. With the home paused, a `send` took 2.0 s, and 2.4 s before, in one run each.
+
+**Open.** The phone is stolen before it calls the home again, or an app never repeats `deposit`. If the group's server has another of the user's groups, the phone's next request is refused, but a tail that is open reads on until then.
+That is not impossible to mend, since the roster names the home. The authority could tell each home which of its users it has, or ask it for their certificates. Either needs a new message between servers, and neither was tried.
+
+**Tests.** `a_group_that_the_home_missed_is_listed_once_it_answers`, seen to fail on the program without the fix, and the expected failure beside it.
