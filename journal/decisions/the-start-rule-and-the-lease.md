@@ -37,7 +37,7 @@ A tester, a model, ran the first version on real processes.
 
 ## What stays open, and why
 
-Each claim is put so that one counterexample refutes it.
+Each claim is put so that one counterexample refutes it. A second reader, a model, [refuted parts of A and C](../runs/the-start-rule-read-again.md).
 
 **A. With no witness and no successor that calls, a snapshot of a cleanly stopped server forks (K6).** Take two runs. In one the server stops and starts. In the other it stops, is copied, starts, confirms a commit at position p, and goes back to the copy.
 At the last start its disks and all that it hears are the same in both, but for the clock, and the first run may have been off for as long. The first bound says that it serves in the first run, so it does in the second. It then uses p again, unless it leaves its positions at *every* start.

@@ -13,7 +13,7 @@ A reading of 0.5.0's journal and manual, by a model, listed each fault that they
 | K57 | Changes of name, and a home's room | Open, not tried |
 | K55 | Joins far past capacity | Open, not tried. No test. |
 | K72 | Void scenarios | Open, not run again |
-| K170 | A browser and a silent home | Argued impossible with no web address. Open if the link's server has gone. |
+| K170 | A browser and a silent home | **Refuted** by a second reader, a model: any server with a web address could carry for it. Open. |
 | K635 | An interrupted rescue | Fixed |
 | K183 | A slow link meets a handoff | Open, not tried |
 | K393 | Late admission after strangers | Fixed |
@@ -80,13 +80,13 @@ A reading of 0.5.0's journal and manual, by a model, listed each fault that they
 | K28 | A disputed circle | Fixed, but for a circle of the first few minutes |
 | K87, K49 | A stopped copy keeps purged text | Fixed for most messages and names. Open for a stream's present name and topic. |
 | K470, K442 | An emptied circle, with a standby away | Fixed for its name and topic. Argued impossible for its members. |
-| K1, K205 | A trial's disk at an upgrade | Argued impossible: both stories leave the same files |
+| K1, K205 | A trial's disk at an upgrade | Impossible, and upheld by a second reader, a model: both stories leave the same files |
 | K325 | One byte in a backup | Fixed |
-| K114, K321 | An operator's mistaken word | Argued impossible: empty disks name no witness, and old files have no ticks. The rest is K6. |
+| K114, K321 | An operator's mistaken word | **Refuted** by a second reader, a model: a witness shows a mistaken `begin`, and members' heads could show a mistaken `--latest`. Open. |
 | K312 | `retire` strands a member | Impossible once the server is off. It now refuses. |
 | K69 | The page's own host | Impossible |
 | K64 | Forgotten heads | Fixed |
-| K521 | Snapshots of a volume | Argued impossible for the room, and if the snapshot has every volume |
+| K521 | Snapshots of a volume | Upheld by a second reader, a model, for the room and for snapshots of all three hosts. For one host's it is a price. |
 | K206, K146 | Two volumes, and a trial restore | Two moments are no offered backup. Argued impossible for the trial. |
 | K522, K523 | Under 512 MiB, and HTTP/1.1 | Open, not reached |
 | K42, K63 | Names and floors of 0.4.0 | Impossible within the old hashes. A new start was not tried. |
@@ -98,9 +98,9 @@ A reading of 0.5.0's journal and manual, by a model, listed each fault that they
 | Tests | `copies --fronts` had no place to plant a fault | **Mended.** The load begins with a replaced topic. |
 | Tests | `exactlyTheLostIsListed` took only certain entries | **Restored.** It takes all, unless a later loss was heard of since the snapshot. That is the cause that had been inferred. Seed 1 passed with 10 losses and with 22. The old failure was not seen again. |
 | Tests | What the check does not cover | **In part.** It has partitions, default quotas, a kick before a loss, and a rule of secrecy in `losses`. The rest is open. |
-| Tests | Two of 0.4.0's tests fail untraced | Not reached |
-| Tests | 13 older cases do not pass unchanged | Not reached |
-| Tests | Changes with no second reader | **Those of `checks/` are read.** A front's 30 s are as strict. Repeats hid any failure, and now stop at a lie, a panic or wrong usage. The four cases were not read. |
+| Tests | Two of 0.4.0's tests fail untraced | [Traced by reading](the-older-cases-at-0.6.0.md): an empty disk now waits, and an error's words changed |
+| Tests | 13 older cases do not pass unchanged | [Eleven pass, adapted](the-older-cases-at-0.6.0.md). `older/51` is K526. `operator/03` needs 0.2.0, and was not run. |
+| Tests | Changes with no second reader | **Those of `checks/` are read.** A front's 30 s are as strict. Repeats hid any failure, and now stop at a lie, a panic or wrong usage. A second reader adapted the four cases anew, and they pass. |
 | Tests | `hiddenLooksAbsent`, `circlesLeaveNoTrace` | **Restored,** with three planted faults. `WrongTurn` needs a live offer. A `Home` must be news, and must come when it is due. When a card replaces a hint is still not asked. |
 | Tests | The judge's four excuses (K442, K470) | **Narrowed,** each with planted faults in the lab's `excuses.rs`. An empty circle's expiry must wait 300 s, but the judge does not ask for a standby. |
 | Tests | A run that lacked sockets is void; waits in an outage | **A gap now fails it.** The waits are still left out of the figures. |
@@ -108,16 +108,16 @@ A reading of 0.5.0's journal and manual, by a model, listed each fault that they
 | Tests | Half as many false runs are judged (K525) | **Twice as many are tried.** Fuzzing and the relay's skip are as they were. |
 | Tests | Harnesses lack default quotas | **Restored.** The server's tests have them, but for those that call `lift_quotas`: about 25 of 1,000. So has `checks/`, except in `faults`, `copies`, `standbys` and `greed`. No bug showed. |
 | Tests | K119's test tries one quota | It tries three. |
-| Tests | K55's kinder model | Not reached |
+| Tests | K55's kinder model | Not run: it needs the old client built on the new model |
 | Tests | Two tests of `net` cover only HTTP/2 | **Both have a twin** for the thin framing. Unread short snapshots still have no bound. |
 | Tests | Dropped stories | Not reached. `keptOrder` and `twoReleases` had [broken](../bugs/K1080-three-stories-had-lost-their-plot.md), and are mended. |
 | Tests | Loosened bounds | `read_to` **refuses a purge** among notices. The bounds follow the product, and stand. |
 | Tests | The full house's slow handoff, and `avalanche` | Not staged: they need many machines. |
-| Tests | Scenarios not run (K72) | Not reached |
+| Tests | Scenarios not run (K72) | Not run: the one machine was too loaded for their time limits |
 | Tests | A start at a load of 700; `strangers` hung | That load was not staged. `strangers` did not hang in 26 rounds. Its late admission is [traced and fixed](../bugs/K393-late-admission-after-strangers-leave.md). |
 | Tests | K18, K44, K56 | Not reached |
 | Tests | K71 | **Two blind spots of the simulation are closed.** Fragments, trunk frames, replies in pieces, `SKIPPED` and the timing channel stand. |
-| Tests | Never followed from the manual | Not reached |
+| Tests | Never followed from the manual | The adapted cases follow one surviving disk, `server begin` and `confirm-copies`. The rest was not reached. |
 
 ## Where two pages differed
 
@@ -129,13 +129,13 @@ A reading of 0.5.0's journal and manual, by a model, listed each fault that they
 | Z4 | Whether a joiner trusts a hint | Never for what is true. Nobody can know that they are current while they hear from nobody who knows better. The age of a vouch is K61. |
 | Z6 | Whether every other past leaves evidence | That it does, also one that is merely shorter (K1240), while the client has the signed head. |
 | Z7 | Whether a refused entry can be saved | Only after a source has lied, which looks like an entry that was never sent |
-| Z8 | What comes from below a floor | Also counts and seals, without which no proof links to it. Both pages now say so. |
+| Z8 | What comes from below a floor | Also counts and seals, as both pages now say. A second reader, a model, [found](three-rewordings-read-again.md) that only counts are needed by all. |
 | Z9 | Whether a thief can act after a replacement | That they cannot. K430 is an open bug. |
 | Z10 | Whether a session outlasts a hold | It does in both libraries. `tail` exits with the reason, as scripts expect. |
 | Z11 | A blocked write's exit code | 6, unless another copy may have landed. K797 is the rest. |
 | Z12 | How long a handoff pauses writes | 3 s. K57 is an open bug. |
-| Z13 | Whether a return brings a circle back | Only one that they were alone in, since a kick would otherwise destroy saved commits. Both pages now say so. |
-| Z14 | Whether anything is half done | An answer can always be lost, so a retry finishes the join. Both pages now say so. |
+| Z13 | Whether a return brings a circle back | Only one that they were alone in. That is [a choice](three-rewordings-read-again.md), so that a moderator's kick destroys no saved commits. |
+| Z14 | Whether anything is half done | A retry finishes the join. A second reader, a model, [refuted](three-rewordings-read-again.md) that it must be so. Open. |
 | Z15 | Whether a purge is for good | A copy cannot have a purge from after it was taken. The client repeats it. Both pages now say so. |
 | Z16 | What two lost replicas cost | Only what the third lacks. The README is mended. |
 | Z17 | A link and a heading in the changelog | Mended |

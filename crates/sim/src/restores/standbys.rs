@@ -92,7 +92,12 @@ impl Run {
 
     async fn end(&self, end: End, standby: &Arc<Operator>) {
         let dice = &self.cast.stage.dice;
-        let backup = standby.node(dice.index(3)).disk().image();
+        let replica = dice.index(3);
+        // One that was struck during the appointment may not have the copy yet.
+        while end == End::RescueAndTwoRestores && standby.trouble(replica).is_some() {
+            sleep(ms(50)).await;
+        }
+        let backup = standby.node(replica).disk().image();
         let third = self.others().into_iter().find(|it| !Arc::ptr_eq(it, standby));
         if let Some(third) = third.filter(|_| end == End::RescueFromTheNextAuthority) {
             self.move_to(&third).await;
