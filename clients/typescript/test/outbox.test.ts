@@ -190,7 +190,7 @@ test("what a declared loss takes is sent again, once", { timeout: 300_000 }, asy
     const { group, outbox } = await start();
     const { loss } = (await group.locate()).current;
     const isRepeated = () => (outbox.get("b")?.position ?? 0n) >> 40n === BigInt(loss);
-    await new Promise((resolve) => outbox.onChange(() => isRepeated() && resolve(null)));
+    if (!isRepeated()) await new Promise((resolve) => outbox.onChange(() => isRepeated() && resolve(null)));
     assert.deepEqual([await texts(), group.lost()], [["kept", "a", "b"], []]);
     await group.persist();
   }

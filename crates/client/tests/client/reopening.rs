@@ -110,11 +110,16 @@ fn a_home_may_hold_a_page_of_a_gap_for_longer_than_a_request_but_not_for_half_a_
             let began = Instant::now();
             let relief = async {
                 sleep(Duration::from_secs(wait_s)).await;
+                assert!(user.net.sent_to(&world.first).is_empty());
                 user.net.release(&world.home);
                 std::future::pending().await
             };
             tokio::select! { _ = reach(&mut session, world.stream, last) => {}, () = relief => {} }
-            assert_eq!(user.net.sent_to(&world.first).is_empty(), wait_s == 15);
+            // The pause after the last refusal can outlast the 18 s after which a probe may come.
+            let probes_max = usize::from(began.elapsed() >= Duration::from_secs(18));
+            let is_kept =
+                user.net.sent_to(&world.first).len() <= probes_max && session.is_via_home();
+            assert_eq!(is_kept, wait_s == 15);
             assert!(began.elapsed() < Duration::from_secs(27));
         });
     }
