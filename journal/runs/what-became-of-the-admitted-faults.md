@@ -61,7 +61,7 @@ A reading of 0.5.0's journal and manual, by a model, listed each fault that they
 | K723 | A cut-off authority runs on | A rescue outlasts the lease. Open with no witness, or one on the old server's side. |
 | K723 | A rescue loses the standby's lag | Open, not reached. No test. |
 | K721 | Two reopenings share positions | Narrowed to once in 900. Open. |
-| K67 | A wrong replica signs for 12 s | Open. An earlier attempt hung servers. Still a stated limit. |
+| K67 | A wrong replica signs for 12 s | Open. An earlier attempt hung servers. |
 | K63 | A puppet heir | Fixed. The choice among true members is impossible to check. |
 | K60 | A failed handoff is finished | Fixed if the successor reaches the target. Impossible if both lie. |
 | K62 | A source leaves commits out | Fixed for group-wide commits that a home has relayed. Impossible where only the author knows, or the circle may have been erased. |
