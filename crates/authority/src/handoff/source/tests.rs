@@ -84,7 +84,7 @@ fn a_handoff_goes_from_the_offer_to_the_erasure() {
     assert_eq!(*script.0.poll(), SendDates { target_lead_s: 5 });
     assert_eq!(script.tell(Yes), Announce);
     script.tell(Yes);
-    assert_eq!(script.notice(1000), (Duration::from_millis(800), Commit(Step::Freeze(NOW + 300))));
+    assert_eq!(script.notice(1000), (Duration::from_millis(800), Commit(Step::Freeze(NOW + 240))));
     let rest = [
         (Yes, Look),
         (Looked(seen(Stage::Frozen)), SendRemainder),
@@ -111,7 +111,7 @@ fn a_target_that_lags_gets_a_second_notice_and_is_frozen_only_once_passes_stop_s
     script.tell(Looked(seen(Stage::Copying)));
     assert!(script.pass(200_000, NOW));
     assert!(matches!(script.tell(Yes), Trickle { number: 1, .. }), "homes are told once");
-    assert_eq!(script.notice(200_000).1, Commit(Step::Freeze(NOW + 300)));
+    assert_eq!(script.notice(200_000).1, Commit(Step::Freeze(NOW + 240)));
 }
 
 #[test]
