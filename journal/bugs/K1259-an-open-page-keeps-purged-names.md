@@ -6,6 +6,6 @@
 
 **Fix.** It also asks for each name on screen that the roster's last edit may have outdated.
 
-**Open.** An offer that has died with its maker's right stays on screen until the next snapshot, with the circle's name even if that was purged. The authority sends no `Offers` frame for either. No fix was tried, and it has no test.
+**Open.** An offer that has died with its maker's right stays on screen until the next snapshot, with the circle's name even if that was purged. The authority sends no `Offers` frame for either. No fix was tried. The expected failure is in `known/purges.rs`.
 
 **Test.** `a name goes that is purged after its member was banned` in the page's `names.test.ts`.

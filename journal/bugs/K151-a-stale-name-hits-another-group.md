@@ -17,3 +17,5 @@ Four or five digits with only letters, or with a capital, are listed like a look
 **Tests.** `a_name_that_a_group_has_lost_on_another_device_no_longer_means_it` in `profiles.rs`, and `a_name_that_nobody_has_is_not_taken_for_the_start_of_a_key` in `names.rs`. The test beside that asked for `ABAB` to be chosen, which is this bug, and now gives six digits.
 
 **Cost.** 2% of prefixes of four digits, and 0.7% of five, exit 2 with the whole id.
+
+**Open.** The second group has an expected failure in `profiles.rs`.

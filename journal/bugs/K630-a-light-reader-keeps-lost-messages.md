@@ -16,7 +16,7 @@ So the app shows for good a message that is not in the history, and beside it th
 
 ## A loss of nothing
 
-**Fixed** for an open session, and for any reader with a store. That price stopped being small once a power cut could lead to a declared loss: `tail` warned, and the page raised a notice.
+**Fixed** for an open session. It was also fixed for any reader with a store, and that part is undone: it caused [K1300](K1300-a-resumed-reader-misses-a-loss.md) and K1302. That price stopped being small once a power cut could lead to a declared loss: `tail` warned, and the page raised a notice.
 
 A hole is now told only if a verified head is lost, or nothing bounds what the application was shown.
 
@@ -30,10 +30,10 @@ A hole is now told only if a verified head is lost, or nothing bounds what the a
 
 The page raises its notice on `Lost`, and otherwise only if the server has changed.
 
-**What stays.** `Lost` still comes for a loss of nothing to a reader who resumes with no store, or whose store has a process that read on and did not save, until that loss is past.
-Their saved state is the same as in step 2 above, where the event is needed. The loss slot is a commit, and is shown as one.
+**What stays.** `Lost` still comes for a loss of nothing to a reader who resumes, or whose store has a process that read on and did not save, until that loss is past.
+Their saved state is the same as in step 2 above, where the event is needed. The loss slot is a commit, and is shown as one. The expected failure is in `known/told_losses.rs`.
 
-**Costs,** not timed. Up to one more update of the store for each save, and in TypeScript one for each snapshot. A session whose store fails now fails too. The page keeps no commits, and reads on by the view's `outlastsStore`.
+**Costs,** not timed. Up to one more update of the store for each save.
 
 **Tests.** `whole/empty_losses.rs` and `empty-losses.test.ts`, both seen to fail, and one in the page's `losses.test.ts`. TypeScript's test of a rescue expected the needless event, and now expects none.
 The page at first raised its notice again after a quick reload, since `Lost` comes until the cursors are saved. An older test caught that.

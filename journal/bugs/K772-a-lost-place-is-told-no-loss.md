@@ -30,3 +30,6 @@ It takes a departure after the copy's `copied` time, even if nothing was lost. N
 | A `copied` to the second | It would shrink the span, but the time of a copy's last commit may be a hidden circle's. |
 
 The expected failure is in `known/lost_decisions.rs`. An outbox [no longer calls such an item lost](K1257-an-outbox-calls-a-saved-message-lost.md).
+
+A second reader, a model, could not refute it. That the user is still out does not prove that their departure survived, since a lost kick is repeated unasked.
+The table lacks one option, which would narrow the span and show nothing hidden: if the copy is one state of the whole group, any surviving commit that the user can read proves that all before its time survived. It was not built.

@@ -15,3 +15,5 @@ TypeScript does not count copies, and gives `OutcomeUnknown` with the cause.
 
 **Tests.** Two in `true_words.rs`, and `a_block_is_final_for_a_write_only_if_no_home_has_had_it`. Three older tests expected 0 of such a join, and now expect 4 or 8.
 Two that expected 7 on real processes now take the code that fits the message, since load decides whether a second replica is asked.
+
+**Open.** The write through a home has an expected failure in `known/blocked_writes.rs`.

@@ -37,3 +37,6 @@ Only her own client knows better. It now [offers her join again](K1250-repeats-g
 
 For the message, the stories are that it landed and was purged, or that it never arrived. Failing it for the user to decide was weighed. Every message that was on its way at a power cut would then wait for a choice, and one that has no place cannot be listed by `lost()`, so programs would drop it unsaid.
 It now has an expected failure beside the kick's.
+
+A second reader, a model, could not refute the argument for the kick: the returned member alone holds proof, and may be offline when the repeat is due.
+The one for the message shows a price, and not that no fix exists. A signing is stored before it leaves, so an item that was signed before the loss can be told from one that was not, and could fail as `Unknown`, as K1257's do.

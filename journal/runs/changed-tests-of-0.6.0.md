@@ -102,3 +102,18 @@ Another second reader, a model, read these.
 
 That reader also changed `members_learn_new_addresses_by_whatever_they_do`, which nobody else has read. It killed the only witness as the server started, so the start rule rightly held the group. The member did have a working address.
 It now takes the member's state first, as before, and kills the witness once the owner has been served.
+
+## The clients' tests of losses and leaves
+
+A second reader, a model, read these against the history.
+
+| Test | Verdict |
+|---|---|
+| `a_join_that_finds_a_member_…` | Rightly changed: it had demanded K782. It is as strict, since `WrongTurn(1)` still shows that the join ended no turn. |
+| `a_state_that_was_stored_without_losses…` | As strict. It cuts the new field off too, and still compares every byte. |
+| `losses.test.ts`, the rescue | Rightly changed: its session is open, and nothing is lost. It no longer shows a rescue's range. |
+| `verdicts.test.ts` | Only its stand-in changed. |
+| `vectors/outbox.json` | Right. The server keeps `DeadlineTooFar`, or else answers `Unsettled`, so the first signing cannot land. |
+| `saved/writers.rs` | It allows one more outcome, but only that exact error, and only for a text that the model no longer expects. |
+
+That reader changed `empty_losses.rs` and `empty-losses.test.ts` for [K1300](../bugs/K1300-a-resumed-reader-misses-a-loss.md). Nobody else has read that change.

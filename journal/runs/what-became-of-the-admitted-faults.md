@@ -48,13 +48,13 @@ A reading of 0.5.0's journal and manual, by a model, listed each fault that they
 | K85 | The logs are not checked daily | The manual was wrong: they are rewritten daily |
 | K150 | A link that is cut apart | Fixed. `invite list` can still show a spent link as live. |
 | K148 | Tabs on rival branches | Fixed |
-| K151 | A name that a second group has taken | Open, not tried. No test. |
+| K151 | A name that a second group has taken | Open, not tried. An expected failure. |
 | K291 | Printing and saving a cursor | Impossible |
-| K630, K512 | `Lost` after a loss of nothing | Fixed, wherever a session or a store bounds what was shown. |
+| K630, K512 | `Lost` after a loss of nothing | Fixed for an open session. A resume has an expected failure. |
 | K88, K31 | A restored home, and new addresses | Fixed |
 | K223 | The manual on holds | Fixed |
 | K546 | Drafts in another tab | Gone, by reading |
-| K600, K541 | Round trips over 3 s; `moveTo` | Open, not tried. No test. |
+| K600, K541 | Round trips over 3 s; `moveTo` | Open, not tried. Only K541 has an expected failure. |
 | K121 | A light tail's paging | Gone, by reading |
 | K61 | A former authority's receipts | Fixed if its successor calls. Open otherwise. |
 | K6, K67 | All disks go back | Narrowed by [the start rule](../decisions/the-start-rule-and-the-lease.md). Open. |

@@ -16,7 +16,7 @@ import { askToKeep, KeptGroup, loadGroup, loadGroups, loadName, saveName } from 
 import { SCREEN_MESSAGES } from "./timeline.js";
 import { Unread } from "./unread.js";
 
-const VIEW = { mode: "Messages", screen: SCREEN_MESSAGES, newestFirst: true, outlastsStore: true } as const;
+const VIEW = { mode: "Messages", screen: SCREEN_MESSAGES, newestFirst: true } as const;
 const checks = new Checks();
 
 /** Whoever serves the page names the home. A server names itself. */

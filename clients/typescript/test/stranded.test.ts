@@ -5,6 +5,7 @@ import { describe, type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Client, Keyring, Phrase, parseHint, SecretKey, WebTransport } from "../src/index.js";
 import { PinnedTransport } from "../src/net/pinned.js";
+import { knownBug } from "./known.js";
 import { textsIn } from "./resident.js";
 import { shut, startServers } from "./servers.js";
 
@@ -109,6 +110,22 @@ describe("each on servers of its own", { concurrency: 3 }, () => {
     assert.deepEqual([tenure.number, tenure.copied], [1, null]);
     await assertWhole();
   });
+
+  knownBug("K541: it took twice the time limit")(
+    "an owner gives up on a dead source in time",
+    LIMIT,
+    async (context) => {
+      const [{ owner, group, transport, source, to, released }, timeLimitMs] = [await scene(context), 10_000];
+      const hasty = new Client({ key: owner.keyring, transport, timeLimitMs }).restore(group.save());
+      const [, diedAt] = await Promise.all([
+        assert.rejects(hasty.moveTo(to), /HandoffUnknown|PartlyDone/),
+        released()
+          .then(source.kill)
+          .then(() => performance.now()),
+      ]);
+      assert.ok(performance.now() - diedAt < 1.1 * timeLimitMs, "K541: it took twice the time limit");
+    },
+  );
 
   test("a member carries the end of a handoff whose owner has given up", LIMIT, async (context) => {
     const { group, source, to, released, assertWhole } = await scene(context);

@@ -22,6 +22,13 @@ export class Cursors {
   private readonly left = new Map<Hash, NonNullable<Progress>>();
   readonly trails = new Map<Hash, Trail>();
 
+  constructor(original?: Cursors) {
+    if (!original) return;
+    const saved = original.saved();
+    for (const [stream, progress] of [...saved.left, ...saved.cursors]) this.set(stream, progress);
+    this.mergeTrails(saved.trails);
+  }
+
   /** Whether the group has been read before, so that a stream with no cursor is a new one. It outlasts a removal. */
   get isResumed(): boolean {
     return this.streams.size + this.left.size > 0;
@@ -75,10 +82,7 @@ export class SessionCursors extends Cursors {
   loss = 0;
 
   constructor(private readonly kept: Cursors) {
-    super();
-    const saved = kept.saved();
-    for (const [stream, progress] of [...saved.left, ...saved.cursors]) this.set(stream, progress);
-    this.mergeTrails(saved.trails);
+    super(kept);
   }
 
   /** Its own trail of `stream`, and the group's. A new one begins at `start`. */
@@ -124,6 +128,8 @@ export class SessionCursors extends Cursors {
 
 export class GroupCursors {
   private kept = new Cursors();
+  /** As far as a store may have them. */
+  private released = new Cursors();
   private session: SessionCursors | null = null;
   /** Whether they are cleared for the next session, so that no merge may fill them before it. */
   private isCleared = false;
@@ -150,35 +156,33 @@ export class GroupCursors {
   /** Has `stream` delivered again from `position`, and to a full session what a light one skipped from `commits`. */
   rewind(stream: Hash, position: bigint, commits = position): void {
     this.rewinds.set(stream, rewound(this.rewinds.get(stream), position, commits) ?? { commits, messages: position });
-    for (const cursors of [this.kept, this.session]) cursors?.rewind(stream, position, commits);
+    for (const cursors of [this.kept, this.released, this.session]) cursors?.rewind(stream, position, commits);
   }
 
   /** The same for a new numbering. That is saved with the cursors, so a merge can tell whose are from before it. */
   renumber(stream: Hash, position: bigint): void {
-    for (const cursors of [this.kept, this.session]) cursors?.rewind(stream, position, position);
+    for (const cursors of [this.kept, this.released, this.session]) cursors?.rewind(stream, position, position);
   }
 
   /** Takes on what another process has read. */
   merge(saved: SavedCursors, rewinds?: Rewinds): void {
     for (const [stream, position] of rewinds?.ours ?? []) this.renumber(stream, position);
-    if (this.isCleared) return;
-    const { kept } = this;
+    const all = this.isCleared ? [this.released] : [this.kept, this.released];
     for (const [stream, stored] of [...saved.left.map(([id, at]) => [id, left(at)] as const), ...saved.cursors]) {
       const [limit, back] = [this.rewinds.get(stream), rewinds?.theirs.get(stream)];
       const read = back === undefined ? stored : rewound(stored, back);
-      kept.set(
-        stream,
-        merged(
-          undefined,
-          kept.progress(stream),
-          limit === undefined ? read : rewound(read, limit.messages, limit.commits),
-        ),
-      );
+      const theirs = limit === undefined ? read : rewound(read, limit.messages, limit.commits);
+      for (const ours of all) ours.set(stream, merged(undefined, ours.progress(stream), theirs));
     }
-    kept.mergeTrails(saved.trails);
+    for (const ours of all) ours.mergeTrails(saved.trails);
   }
 
-  saved(): SavedCursors & { readonly isResumed: boolean } {
-    return { ...this.kept.saved(), isResumed: this.kept.isResumed };
+  /** Lets a store have all that counts as handled by now. */
+  release(): void {
+    this.released = new Cursors(this.kept);
+  }
+
+  saved(which: "kept" | "released" = "kept"): SavedCursors & { readonly isResumed: boolean } {
+    return { ...this[which].saved(), isResumed: this[which].isResumed };
   }
 }

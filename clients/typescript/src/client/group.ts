@@ -34,7 +34,7 @@ import { readSaved, type Saved, writeSaved } from "./saved.js";
 import { Follower, type GroupParts, type Session, type View } from "./session.js";
 import { Keeper, type Store } from "./store.js";
 import { never } from "./timing.js";
-import { recounted, UNBOUNDED, type Unsaved } from "./unsaved.js";
+import { recounted, type Unsaved } from "./unsaved.js";
 import { CORRECTIONS_MAX, Writer } from "./writer.js";
 
 /** One user's way into one group. The group-wide stream's id is `id`. */
@@ -79,7 +79,7 @@ export class Group extends OwnerCalls {
             markers: this.markers,
             unsaved: recounted(unsaved, null, this.chain?.current.loss ?? 0),
           })
-        : this.saveHandled(unsaved);
+        : this.saveHandled(unsaved, cursors.saved("released"));
       return { text, done: () => requester.record.noteStored(items) };
     };
     const merge = (stored: string) => {
@@ -87,7 +87,7 @@ export class Group extends OwnerCalls {
       this.mergeSaved(saved);
       return saved.unsaved;
     };
-    const keeper = new Keeper({ merge, write });
+    const keeper = new Keeper({ merge, write, releaseCursors: () => cursors.release() });
     const acted = (stream?: Hash) => {
       for (const listener of this.onActed) listener(stream);
     };
@@ -168,15 +168,15 @@ export class Group extends OwnerCalls {
   }
 
   /** An event that the application may still be handling does not count as delivered in this. */
-  private saveHandled(unsaved = UNBOUNDED): string {
-    const { directory, reader, cursors } = this.parts;
+  private saveHandled(unsaved: Unsaved = [], cursors = this.parts.cursors.saved()): string {
+    const { directory, reader } = this.parts;
     return writeSaved({
       group: this.id,
       chain: directory.known,
       hints: directory.savedHints,
       silences: [...directory.silences],
       ...reader.saved(),
-      ...cursors.saved(),
+      ...cursors,
       losses: this.parts.requester.losses.saved(),
       record: this.parts.requester.record.saved(),
       markers: this.markers,
@@ -277,21 +277,28 @@ export class Group extends OwnerCalls {
   }
 
   /** One page, which may stop short at the far end of its window. */
-  read(stream: Hash, window: Window): Promise<StreamView> {
-    return this.parts.reader.read(stream, window, never());
+  async read(stream: Hash, window: Window): Promise<StreamView> {
+    const view = await this.parts.reader.read(stream, window, never());
+    await this.shown(view.page);
+    return view;
   }
 
   /** All that the user may read in `start..end`, oldest first, up to the head at the first page. */
-  pages(stream: Hash, start = 0n, end = 2n ** 53n): AsyncIterable<readonly Commit[]> {
-    return this.parts.reader.pages(stream, start, end, never());
+  async *pages(stream: Hash, start = 0n, end = 2n ** 53n): AsyncIterable<readonly Commit[]> {
+    for await (const page of this.parts.reader.pages(stream, start, end, never())) yield this.shown(page);
   }
 
   /** The same with only messages, purges and changes of settings. The rest is skipped with proof, at little cost. */
   async *messages(stream: Hash, start = 0n, end = 2n ** 53n): AsyncIterable<readonly Commit[]> {
     for await (const page of this.parts.reader.pages(stream, start, end, never(), { ofMessages: true })) {
       const kept = page.filter(({ isSkippable }) => !isSkippable);
-      if (kept.length > 0) yield kept;
+      if (kept.length > 0) yield this.shown(kept);
     }
+  }
+
+  private async shown(page: readonly Commit[]): Promise<readonly Commit[]> {
+    if (page.length > 0) await this.parts.keeper.noteReading(this.chain?.current.loss ?? 0);
+    return page;
   }
 
   /**

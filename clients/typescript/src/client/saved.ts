@@ -15,7 +15,7 @@ import { Held } from "./receipts.js";
 import { SavedRecord } from "./record/record.js";
 import { ReleasedLists, recordOf } from "./record/released.js";
 import { SavedTrail } from "./trail.js";
-import { UNBOUNDED, Unsaved } from "./unsaved.js";
+import { Unsaved } from "./unsaved.js";
 
 const VERSION = 6;
 const common = { group: Hash, chain: ChainPart, hints: list(Hint) };
@@ -69,7 +69,7 @@ export function readSaved(text: string): Saved {
     if (bytes[0] === VERSION) return decode(Version6, bytes.subarray(1));
     if (bytes[0] === 5) {
       const { lists, ...old } = decode(Version5, bytes.subarray(1));
-      return { ...old, record: recordOf(lists), trails: [], unsaved: UNBOUNDED };
+      return { ...old, record: recordOf(lists), trails: [], unsaved: [] };
     }
     if (bytes[0] === 4) return fromVersion4(decode(Version4, bytes.subarray(1)));
     if (bytes[0] === 3) return withoutStatements(decode(Version3, bytes.subarray(1)));
@@ -103,7 +103,7 @@ function fromVersion4(old: Infer<typeof Version4>): Saved {
     record: { items: [], madeWay: 0n },
     markers: [],
     trails: [],
-    unsaved: UNBOUNDED,
+    unsaved: [],
   };
 }
 

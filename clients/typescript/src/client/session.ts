@@ -60,8 +60,8 @@ export type Event =
   | { readonly kind: "StreamRemoved"; readonly stream: Hash }
   /**
    * The group has gone on from a copy, by a declared loss. Whatever this stream has delivered in `start..end`, if
-   * anything, is no longer part of it. `Group.lost()` lists the user's own. It is left out if the application cannot
-   * have been shown any, which across runs takes a `Store` to know.
+   * anything, is no longer part of it. `Group.lost()` lists the user's own. A session that was open across the loss
+   * leaves it out if the application was shown none.
    */
   | { readonly kind: "Lost"; readonly stream: Hash; readonly start: bigint; readonly end: bigint }
   /** The group has a new authority: `chain.current`. */
@@ -83,8 +83,6 @@ export interface View {
   readonly mode?: TailMode;
   /** Shows the last `screen` messages of each long gap before any is filled. It costs one request for each. */
   readonly newestFirst?: boolean;
-  /** Reads on while the group's `Store` fails. Only for an application that stores no commits: after a crash, it may miss a `Lost`. */
-  readonly outlastsStore?: boolean;
   /** Closes the session, also while it is being opened. */
   readonly signal?: AbortSignal;
 }
@@ -141,7 +139,6 @@ export class Follower {
   private readonly mode: TailMode;
   private readonly screen: Window;
   private readonly isNewestFirst: boolean;
-  private readonly outlastsStore: boolean;
   private readonly followed = new Map<Hash, StreamState>();
   private opened: Opened | null = null;
   /** The last snapshot's first screens of messages. */
@@ -150,7 +147,6 @@ export class Follower {
   private breaks: number | null = null;
   readonly lost: LostRanges;
   private announcedTenure: number | null = null;
-  private hasStoreFailed = false;
 
   constructor(
     private readonly parts: GroupParts,
@@ -163,9 +159,12 @@ export class Follower {
     this.lost = new LostRanges(
       this.cursors,
       parts.cursors,
-      (stream, hole) => !parts.keeper.isBounded(lossOf(hole.start)) || parts.requester.losses.mayHold(stream, hole),
+      // Only this session's last snapshot bounds what earlier runs were shown, since a store may be behind.
+      (stream, hole) =>
+        !this.followed.has(stream) ||
+        !parts.keeper.isBounded(lossOf(hole.start)) ||
+        parts.requester.losses.mayHold(stream, hole),
     );
-    this.outlastsStore = view.outlastsStore ?? false;
     this.mode = view.mode ?? "Full";
     this.screen = (this.mode === "Full" ? newest : newestMessages)(view.screen ?? 50);
     this.isNewestFirst = (view.newestFirst ?? false) && this.mode !== "Heads";
@@ -206,7 +205,6 @@ export class Follower {
     });
     this.opened = opened;
     this.parts.reached();
-    this.parts.keeper.firstLoss ??= opened.value.chain.current.loss;
     this.announcedTenure ??= opened.value.chain.current.number;
     if (this.round.signal.aborted) opened.hangUp();
     this.screens.clear();
@@ -289,8 +287,8 @@ export class Follower {
     if (isFirst) this.announcedTenure = Math.min(this.announcedTenure ?? 0, chain.current.number);
     const hasLoss = breaks > 0 || chain.current.loss > 0 || this.lost.hasMetLoss;
     // A later copy may bring back what the application is about to drop. Only a state that has this loss would then deliver it again.
-    // The stored heads also bound what the gaps will show.
-    await this.stored(this.parts.keeper.persist());
+    if (hasLoss && isFirst) await this.parts.keeper.persist();
+    await this.parts.keeper.noteReading(chain.current.loss);
     [this.breaks, this.cursors.loss] = [breaks, chain.current.loss];
     for (const lost of hasLoss ? this.lost.settle(snapshot, chain, isFirst) : []) {
       untold.delete(lost.stream);
@@ -298,13 +296,6 @@ export class Follower {
     }
     if (hasLoss) this.cursors.confirmLosses();
     for (const stream of untold) yield { kind: "Lost", stream, start: 0n, end: 0n };
-  }
-
-  private async stored(update: Promise<void>): Promise<void> {
-    await update.catch((error: unknown) => {
-      this.hasStoreFailed = !this.outlastsStore;
-      if (this.hasStoreFailed) throw error;
-    });
   }
 
   private async *handOver(events: AsyncIterable<Pending>): AsyncGenerator<Event, void> {
@@ -331,7 +322,7 @@ export class Follower {
           opened.end();
         } catch (cause) {
           if (!this.round.signal.aborted) {
-            if (isFinal(cause) || this.hasStoreFailed) throw cause;
+            if (isFinal(cause)) throw cause;
             opened?.end(cause);
             yield { kind: "Reconnecting", cause };
             // The router paces tails that end, but gives up at once on one that every server lies to.
@@ -575,7 +566,7 @@ export class Follower {
       ];
       this.followed.set(stream, state);
       reader.hold({ ...state.head, tenure: statement.value.tenure, statement }, from, commits);
-      if (commits.length > 0) await this.stored(this.parts.keeper.noteReading(chain.current.loss));
+      if (commits.length > 0) await this.parts.keeper.noteReading(chain.current.loss);
       const removal = commits.find(({ entry }) => entry && shutOutBy(entry) === user.key.public);
       if (this.wouldSkip(stream, start)) return;
       if (removal) {

@@ -1,6 +1,6 @@
 // Keeping a group's state in the application's storage.
 
-import { isBounded, recounted, UNBOUNDED, type Unsaved, withSnapshot } from "./unsaved.js";
+import { recounted, type Unsaved } from "./unsaved.js";
 
 /** Where one group's state is kept between runs. `FileStore`, from "guildhall/node", is one. */
 export interface Store {
@@ -14,6 +14,8 @@ export interface Store {
 
 interface State {
   merge(stored: string): Unsaved;
+  /** Has the next write hold how far events were delivered by now. */
+  releaseCursors(): void;
   /** `done` is called once `text` is in the store. */
   write(unsaved: Unsaved): { text: string; done(): void };
 }
@@ -25,40 +27,49 @@ export class Keeper {
   private last: Promise<unknown> = Promise.resolve();
   /** The update that has yet to begin, which all who ask meanwhile share. */
   private next: Promise<void> | null = null;
-  /** The loss number of the first snapshot of a session in this run. */
-  firstLoss: number | null = null;
+  /** Whether that update stores how far events were delivered. */
+  private hasCursors = false;
   /** As `written` has it. */
-  private unsaved = UNBOUNDED;
+  private unsaved: Unsaved = [];
+  /** The same without this process. */
+  private others: Unsaved = [];
   /** The loss number under which the store counts this process as reading on, and under which the next update is to. */
   private counted: number | null = null;
   private reading: number | null = null;
 
   constructor(private readonly state: State) {}
 
-  /** Has the store know that the application is shown more than is saved. That takes one update after each save. */
+  /** Has the store know that the application is shown more than is saved. That takes one update after each save. A store that fails stops no reader. */
   async noteReading(loss: number): Promise<void> {
     if (!this.store || this.counted === loss) return;
     this.reading = loss;
-    await this.persist();
+    await this.persistRecord().catch(() => {});
   }
 
   /** Whether the heads that were merged at the last update bound what any process was shown from the number `loss` on. */
   isBounded(loss: number): boolean {
-    return isBounded(withSnapshot(this.unsaved, this.firstLoss), loss);
+    return this.others.every(([under]) => under < loss);
   }
 
   persist(): Promise<void> {
+    this.hasCursors = true;
+    return this.persistRecord();
+  }
+
+  /** Stores all but how far events were delivered, since the application may have yet to store those. */
+  persistRecord(): Promise<void> {
     this.next ??= this.last.then(async () => {
       this.next = null;
       let done = () => {};
       // A failed update may have been kept. To stay counted is safe, and to be taken off twice is not.
-      const { counted, reading } = this;
-      [this.counted, this.reading] = [null, null];
+      const { counted, reading, hasCursors } = this;
+      [this.counted, this.reading, this.hasCursors] = [null, null, false];
       await this.store?.update((stored) => {
-        const found = stored === null ? UNBOUNDED : stored === this.written ? this.unsaved : this.state.merge(stored);
-        const unsaved = recounted(withSnapshot(found, this.firstLoss), counted, reading);
+        const found = stored === null ? [] : stored === this.written ? this.unsaved : this.state.merge(stored);
+        const unsaved = recounted(found, counted, reading);
+        if (hasCursors) this.state.releaseCursors();
         ({ text: this.written, done } = this.state.write(unsaved));
-        this.unsaved = unsaved;
+        [this.unsaved, this.others] = [unsaved, recounted(found, counted, null)];
         return this.written;
       });
       this.counted = reading;

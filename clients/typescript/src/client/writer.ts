@@ -232,10 +232,10 @@ export class Writer {
     requester.record.trim();
     // Nothing sends it again until it is stored, so a store that fails need not stop it.
     const isStored = news.length > 0 && keeper.store !== null;
-    if (isStored) await keeper.persist().catch(() => {});
+    if (isStored) await keeper.persistRecord().catch(() => {});
     const results = await requester.submit(entries, { signal, limitMs }, true);
     // Only a write whose receipt is stored can be missed after a loss.
-    if (isStored) await keeper.persist().catch(() => {});
+    if (isStored) await keeper.persistRecord().catch(() => {});
     return results;
   }
 

@@ -71,7 +71,6 @@ impl Group {
         let (counted, mut shown) = (kept.counted.lock().take(), None);
         let mut merge = |stored: Option<GroupState>| {
             let mut unsaved = stored.as_ref().map(|it| it.unsaved.clone()).unwrap_or_default();
-            unsaved.note_snapshot(self.reader().first_loss);
             unsaved.recount(counted, reading);
             let base = base.as_ref().unwrap_or(&blank);
             let Some(stored) = stored else {
@@ -100,7 +99,9 @@ impl Group {
             let mut state = GroupState { unsaved, ..own.insert(cut(base)).clone() };
             state.merge_since(base, stored);
             let lost = Losses { aside: state.losses.aside.clone(), ..Losses::default() };
-            shown = Some((breaks, state.unsaved.clone(), lost));
+            let mut others = state.unsaved.clone();
+            others.recount(reading, None);
+            shown = Some((breaks, others, lost));
             state
         };
         kept.store.update(&mut merge).map_err(storage)?;
@@ -121,13 +122,13 @@ impl Group {
         self.persist_unread(None).await
     }
 
-    /// Has the store know that the application is shown more than is saved, under the number `loss`.
-    /// That takes one update after each save.
-    pub(crate) async fn note_reading(&self, loss: u32) -> Result<(), Error> {
+    /// Has the store know that the application is shown more than is saved. That takes one update
+    /// after each save. A store that fails stops no reader.
+    pub(crate) async fn note_reading(&self) {
+        let loss = self.chain().map(|it| it.current().loss);
         let kept = self.0.kept.lock().clone();
-        match kept.is_some_and(|it| *it.counted.lock() != Some(loss)) {
-            true => self.persist_unread(Some(loss)).await,
-            false => Ok(()),
+        if kept.is_some_and(|it| *it.counted.lock() != loss) && self.is_stored() {
+            let _ = self.persist_unread(loss).await;
         }
     }
 
@@ -141,17 +142,15 @@ impl Group {
         }
     }
 
-    /// Whether any process of the application may have been shown a commit in `hole`.
+    /// Whether any process of the application may have been shown a commit in `hole`, given a
+    /// snapshot of `stream` in this run, before the loss.
     pub(crate) fn may_have_shown(&self, stream: StreamId, hole: &Positions) -> bool {
         let may_have = |unsaved: &Unsaved, lost: &Losses| {
             !unsaved.is_bounded(loss_of(hole.start)) || lost.may_hold(stream, hole)
         };
-        let (kept, mut own) = (self.0.kept.lock().clone(), Unsaved::default());
+        let kept = self.0.kept.lock().clone();
         let reader = self.reader();
-        let Some(kept) = kept else {
-            own.note_snapshot(reader.first_loss);
-            return may_have(&own, &reader.losses);
-        };
+        let Some(kept) = kept else { return may_have(&Unsaved::default(), &reader.losses) };
         let shown = kept.shown.lock();
         shown.as_ref().is_none_or(|(breaks, unsaved, lost)| {
             *breaks != reader.breaks || may_have(unsaved, lost)

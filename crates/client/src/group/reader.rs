@@ -20,8 +20,6 @@ pub(crate) struct Reader {
     pub losses: Losses,
     /// How often the chain has crossed a loss in this run.
     pub breaks: u64,
-    /// The loss number of the first snapshot of a session in this run.
-    pub first_loss: Option<u32>,
     /// The most slots that a read asks for. It is lowered for a link too slow for a whole page.
     pub page_slots_max: u32,
     pub markers: Markers,
@@ -31,20 +29,9 @@ pub(crate) struct Reader {
 
 impl Reader {
     pub fn new(heads: Heads, cursors: Cursors, losses: Losses, markers: Markers) -> Self {
-        let ((clearings, rewinds, breaks, first_loss, acted), page_slots_max) =
+        let ((clearings, rewinds, breaks, acted), page_slots_max) =
             (Default::default(), PAGE_SLOTS_MAX);
-        Self {
-            heads,
-            cursors,
-            clearings,
-            rewinds,
-            losses,
-            breaks,
-            first_loss,
-            page_slots_max,
-            markers,
-            acted,
-        }
+        Self { heads, cursors, clearings, rewinds, losses, breaks, page_slots_max, markers, acted }
     }
 
     pub fn tell_inboxes(&self) {

@@ -47,7 +47,7 @@ pub enum Event {
     StreamRemoved(StreamId),
     /// The group has gone on from a copy, by a declared loss. Whatever this stream has delivered at
     /// `positions`, if anything, is no longer part of it. [`crate::Group::lost`] lists the user's own.
-    /// It is left out if the application cannot have been shown any, which across runs takes a [`crate::Store`] to know.
+    /// A session that was open across the loss leaves it out if the application was shown none.
     /// In a stream that the user is out of, the range may start early. What has survived of it comes
     /// again if they may read it once more.
     Lost {

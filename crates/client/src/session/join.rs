@@ -125,7 +125,6 @@ impl Group {
         if opened.snapshot.streams().is_empty() && !has_news() {
             return Err(Error::NotMember);
         }
-        self.learn_shown().await;
         Ok(Session::new(self.clone(), view.tail, delivery, opened, &screens))
     }
 }

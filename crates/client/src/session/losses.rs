@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use guildhall_protocol::verify::VerifiedStream;
+use guildhall_protocol::verify::{VerifiedSnapshot, VerifiedStream};
 use guildhall_protocol::{Positions, StreamId, index_of};
 
 use crate::state::trail::copies;
@@ -11,7 +11,8 @@ use crate::{Cursor, Event, Session};
 impl Session {
     /// Goes before a new snapshot's events. Tells what is lost of all that may have been delivered,
     /// and, if the snapshot `is_first` since a loss, each stream that has lost a commit of the user's.
-    pub(super) fn tell_lost(&mut self, is_first: bool) {
+    /// Only the session's snapshot `before` bounds what earlier runs were shown, since a store may be behind.
+    pub(super) fn tell_lost(&mut self, is_first: bool, before: Option<&VerifiedSnapshot>) {
         let Some(chain) = self.group.chain() else { return };
         let (snapshot, ends) = (self.snapshot.clone(), self.delivery.ends());
         let own = if is_first { self.group.lost() } else { Vec::new() };
@@ -20,7 +21,6 @@ impl Session {
         let is_current = !self.has_crossed_loss();
         let loss = chain.tenure(snapshot.statement().value.tenure).map_or(0, |it| it.loss);
         self.delivery.loss = loss;
-        self.group.reader().first_loss.get_or_insert(loss);
         let is_plain = ends.values().all(|end| index_of(*end) == *end)
             && self.delivery.trails.values().all(|it| it.loss == 0);
         if chain.current().loss > 0 || self.breaks > 0 || !is_plain {
@@ -40,6 +40,7 @@ impl Session {
                     ranges.retain(|it| {
                         next < end
                             || it.start < end
+                            || before.is_none_or(|it| it.stream(stream).is_none())
                             || trail.is_some_and(|trail| trail.has_met(it))
                             || self.group.may_have_shown(stream, it)
                     });

@@ -102,7 +102,7 @@ impl Session {
             opening: None,
             unread_since: now,
         };
-        session.tell_lost(true);
+        session.tell_lost(true, None);
         session.absorb(pages, screens);
         session
     }
@@ -160,7 +160,7 @@ impl Session {
             if self.delivery.is_loss_next() {
                 self.group.persist_aside().await?;
             } else if self.delivery.are_commits_next() {
-                self.group.note_reading(self.delivery.loss).await?;
+                self.group.note_reading().await;
             }
             if let Some(event) = self.delivery.take() {
                 return Ok(Some(event));
@@ -240,7 +240,8 @@ impl Session {
 
     fn take_opened(&mut self, Opened { snapshot, pages, connection, breaks }: Opened) {
         self.tail = self.mode.map(|mode| Tail::new(connection, &snapshot, mode, breaks));
-        (self.snapshot, self.is_outdated) = (Arc::new(snapshot), false);
+        let before = std::mem::replace(&mut self.snapshot, Arc::new(snapshot));
+        self.is_outdated = false;
         self.unread_since = Instant::now();
         self.spot_checks.settle();
         self.set_upstream_down(false);
@@ -251,7 +252,7 @@ impl Session {
             // A branch that wins may have fewer tenures.
             self.tenure = self.tenure.min(self.snapshot.statement().value.tenure);
         }
-        self.tell_lost(has_crossed);
+        self.tell_lost(has_crossed, Some(&before));
         self.absorb(pages, &BTreeMap::new());
         self.announce_tenures(u32::MAX);
     }

@@ -1,24 +1,18 @@
-//! Whether the heads in a store bound all that its readers have been shown. Only then can a session
-//! tell that a loss has taken nothing from the application, which may have crashed before it saved.
+//! Whether the heads in a store bound all that its other processes have been shown. Only then can an
+//! open session tell that a loss has taken nothing from the application.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-/// It changes only inside a store's update. The default, which a state from anywhere else has, vouches for nothing.
+/// It changes only inside a store's update.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Unsaved {
-    /// The loss number of the first snapshot of a session. Its heads bound what earlier runs were shown.
-    since: Option<u32>,
     /// For each loss number, how many processes have read on under it since they last saved.
     readers: BTreeMap<u32, u32>,
 }
 
 impl Unsaved {
-    pub fn note_snapshot(&mut self, loss: Option<u32>) {
-        self.since = self.since.into_iter().chain(loss).min();
-    }
-
     /// A process that was counted under `old` has saved, and goes on to read under `new`.
     pub fn recount(&mut self, old: Option<u32>, new: Option<u32>) {
         old.and_then(|it| self.readers.get_mut(&it))
@@ -32,6 +26,6 @@ impl Unsaved {
 
     /// Whether the heads bound what was shown from the loss number `loss` on.
     pub fn is_bounded(&self, loss: u32) -> bool {
-        self.since.is_some_and(|it| it <= loss) && self.readers.range(loss..).next().is_none()
+        self.readers.range(loss..).next().is_none()
     }
 }

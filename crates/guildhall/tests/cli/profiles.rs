@@ -78,3 +78,16 @@ fn a_name_that_a_group_has_lost_on_another_device_no_longer_means_it() {
     }
     assert_eq!(devices[0].messages("Archive"), ["kept"]);
 }
+
+#[test]
+#[should_panic(expected = "K151: a name that two groups have has chosen one")]
+fn a_name_that_a_second_group_has_taken_on_another_device_is_ambiguous() {
+    let world = World::new();
+    let server = world.server("ember", 3);
+    let ((ada, _), device) = (world.guild(&server), world.user("device"));
+    ada.ok(&format!("group create Draft --server {}", server.hint));
+    copy_tree(&ada.profile, &device.profile);
+    ada.ok("settings Draft --name Guild");
+    let is_sent = device.run("send Guild which", b"").0 == 0;
+    assert!(!is_sent, "K151: a name that two groups have has chosen one");
+}

@@ -8,6 +8,7 @@
 #[path = "../server/harness/mod.rs"]
 mod harness;
 
+mod blocked_writes;
 mod equal_draws;
 mod greedy_users;
 mod healed_splits;
@@ -22,5 +23,6 @@ mod slow_phones;
 mod stage;
 mod stolen_moderators;
 mod strays;
+mod told_losses;
 mod two_histories;
 mod wrong_clocks;

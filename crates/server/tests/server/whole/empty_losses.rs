@@ -1,6 +1,8 @@
 //! A declared loss that took nothing which a reader can have been shown is not told as `Lost`.
 
-use guildhall_client::{Event, Group, Session, View};
+use std::io;
+
+use guildhall_client::{Event, Group, GroupState, Session, Store, View};
 use guildhall_protocol::{Policy, TailMode};
 
 use crate::harness::*;
@@ -37,38 +39,103 @@ fn an_open_session_tells_only_of_a_loss_that_took_something() {
 }
 
 #[test]
-fn a_store_shows_whether_a_reader_has_crashed_ahead_of_it() {
+fn a_session_that_is_behind_tells_what_another_process_of_its_store_was_given() {
+    for pages in [false, true] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let like = scene.member().await.group;
+            let store = Memory::of(&like);
+            let (own, other) = (store.start(&like).await, store.start(&like).await);
+            let mut session = resume(&own).await;
+            scene.say("kept").await;
+            lost(&mut resume(&other).await).await;
+            other.persist().unwrap();
+            lost(&mut session).await;
+            scene.losing(async {}).await;
+            assert_eq!(lost(&mut session).await, [0; 0]);
+            let mut crashing = resume(&other).await;
+            lost(&mut crashing).await;
+            other.persist().unwrap();
+            session.reconnect();
+            let unsaved = async {
+                let taken = scene.say("taken").await;
+                match pages {
+                    true => drop(history(&other, scene.stream).await),
+                    false => drop(lost(&mut crashing).await),
+                }
+                // A third process's save does not speak for it.
+                store.start(&like).await.persist().unwrap();
+                taken
+            };
+            let taken = scene.losing(unsaved).await;
+            assert_eq!(lost(&mut session).await, [taken]);
+        });
+    }
+}
+
+#[test]
+fn a_reader_whose_store_was_put_back_is_told() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
         let like = scene.member().await.group;
         let store = Memory::of(&like);
-        let run = async |is_saved| {
+        let run = async || {
             let group = store.start(&like).await;
-            let mut session = resume(&group).await;
-            let told = lost(&mut session).await;
+            let told = lost(&mut resume(&group).await).await;
             group.persist().unwrap();
-            scene.say("kept").await;
-            lost(&mut session).await;
-            if is_saved {
-                group.persist().unwrap();
-            }
-            (told, session)
+            told
         };
-        run(true).await;
-        scene.losing(async {}).await;
-        let (told, mut crashing) = run(false).await;
-        assert_eq!(told, [0; 0]);
-        let unsaved = async {
-            // Another process's save does not speak for this one.
-            store.start(&like).await.persist().unwrap();
-            let taken = scene.say("taken").await;
+        run().await;
+        let older = store.read().unwrap().unwrap();
+        let taken = scene.losing(async { (scene.say("taken").await, run().await).0 }).await;
+        store.update(&mut |_| older.clone()).unwrap();
+        assert_eq!(run().await, [taken]);
+    });
+}
+
+#[test]
+fn a_session_tells_what_an_earlier_run_was_given_in_a_circle_that_the_loss_brings_back() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let member = scene.member().await;
+        let circle = scene.circle(&[&member]).await;
+        let mut crashing = resume(&member.group).await;
+        lost(&mut crashing).await;
+        let saved = member.group.state();
+        let restarted = async {
+            let taken = scene.owner.send_text(circle, "taken").await.unwrap().position();
             lost(&mut crashing).await;
-            drop(crashing);
-            taken
+            scene.owner.kick(circle, member.id).await.unwrap();
+            let mut session = resume(&member.group.client().restore(saved)).await;
+            lost(&mut session).await;
+            (taken, session)
         };
-        let taken = scene.losing(unsaved).await;
-        assert_eq!(run(true).await.0, [taken]);
-        scene.losing(async {}).await;
-        assert_eq!(run(true).await.0, [0; 0]);
+        let (taken, mut session) = scene.losing(restarted).await;
+        assert_eq!(lost(&mut session).await, [taken]);
+    });
+}
+
+struct ReadOnly(GroupState);
+
+impl Store for ReadOnly {
+    fn read(&self) -> io::Result<Option<GroupState>> {
+        Ok(Some(self.0.clone()))
+    }
+
+    fn update(&self, _: &mut dyn FnMut(Option<GroupState>) -> GroupState) -> io::Result<()> {
+        Err(io::ErrorKind::ReadOnlyFilesystem.into())
+    }
+}
+
+#[test]
+fn a_session_reads_on_while_its_store_fails() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let like = scene.member().await.group;
+        let group = like.client().restore_from(ReadOnly(like.state()), like.state());
+        let mut session = resume(&group).await;
+        let position = scene.say("shown").await;
+        lost(&mut session).await;
+        assert_eq!(session.cursor(scene.stream).unwrap().messages, position + 1);
     });
 }
