@@ -324,12 +324,13 @@ pub async fn follow(
     let mut screen = Screen::new(account.output, session.group(), selection);
     let mut stop = Stop::catch()?;
     let mut saves = tokio::time::interval(SAVE_INTERVAL);
-    let (mut unsaved, mut connected) = (false, true);
+    let (mut unsaved, mut connected, mut has_caught_up) = (false, true, false);
     loop {
         let next = tokio::select! {
             next = screen.next(&mut session) => next,
             _ = saves.tick(), if unsaved && until != Until::Ended => {
-                account.save()?;
+                // What is there already is shown in any case. `finish` reports a failure.
+                account.save().or_else(|failure| if has_caught_up { Err(failure) } else { Ok(()) })?;
                 unsaved = false;
                 continue;
             }
@@ -374,6 +375,7 @@ pub async fn follow(
                 if is_caught_up {
                     // Others may read on while this waits. `finish` reports a failure.
                     let _ = account.save();
+                    has_caught_up = true;
                 }
                 (unsaved, connected) = (true, true);
             }

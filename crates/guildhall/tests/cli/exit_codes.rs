@@ -98,6 +98,22 @@ fn a_profile_that_cannot_be_written_holds_back_no_warning() {
 }
 
 #[test]
+fn a_tail_catches_up_although_its_profile_cannot_be_written() {
+    let world = World::new();
+    let server = world.server("ember", 3);
+    let (ada, _) = world.guild(&server);
+    ada.ok("send Guild hello");
+    fs::remove_file(ada.profile.join("lock")).unwrap();
+    fs::create_dir(ada.profile.join("lock")).unwrap();
+    // Its first save races its first event.
+    for _ in 0..10 {
+        let (code, output, errors) = ada.run("tail Guild --no-follow", b"");
+        assert!(code == 0 && errors.contains("is not saved"), "{code}: {errors}");
+        assert!(output.contains("hello"), "{output}");
+    }
+}
+
+#[test]
 fn a_command_of_several_writes_is_refused_only_if_nothing_changed() {
     let world = World::new();
     let server = world.server("ember", 3);
