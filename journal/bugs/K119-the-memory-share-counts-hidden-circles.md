@@ -71,3 +71,12 @@ The first passed the unchanged case, but by chance: `Full` still came from the w
 **Why no rule does much better.** Let a key be granted *a* bytes in its circles while all others are silent. If no answer depends on hidden circles, it is granted them whatever the others have written in theirs.
 All may use theirs, and what is saved stays when its writer leaves. So the grants of all keys that have ever joined must fit the disk together, and keys cost nothing: either joins end for good, or grants tend to nothing.
 For memory, 60,000 members who may each be in 1,024 circles would need 21 GB set aside. So hiding, open joins and useful circles cannot all be had on a finite server. Nobody has tried to refute this yet, and the bug stays open.
+
+## A second reading of that
+
+By the tester of the handoff's fourth fixes, a model, from reading. Nothing was built.
+
+**It holds, on its three premises:** perfect hiding, no bound on the keys that ever join, and nothing that expires. No rule that keeps all three was found.
+
+It says nothing of a group with a bound on its joins, or with a retention in its circles. An operator who gives 100 GB to a group of 1,000 could grant each member 50 MB, and a refused join would show only a public count.
+For such a group the leak is a price: a stated size, and a disk that stays mostly empty. The second attempt refused honest use because it was sized for five million joins.

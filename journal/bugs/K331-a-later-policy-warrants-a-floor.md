@@ -30,3 +30,5 @@ A [warrant](../decisions/warrants.md) is bare entries, and no entry signs its po
 The position is in the salt, as a charter's first policy is. A field of the annex would have added a byte to every entry for the sake of one that is rare. The salt keeps 8 random bytes, and such an entry is never purged, so it has nothing to hide.
 
 The expected failure's liar sent a stand-in for the later `Set`, signed afresh with the owner's key and a salt of zeros. It now sends the real entry from its history. The stand-in plays a `since_join` from before the join, which stays a stated limit.
+
+The argument about a reader who skips, and its second reading, are in [K63](K63-readers-take-false-histories.md#a-second-reading-of-that).

@@ -38,3 +38,12 @@ the purges name 1,024 positions and reach back under seven days, and the circle 
 
 Each design above refuses something that the manual gives honest moderators, whose entries are the same bytes. The first breaks `purge --author` against an old account that has been stolen, the second `clear-raid` against raiders who have waited,
 and the third an heir's retention. All only change a number: the thief still purges and bans up to it, each day. Which number a community wants is a new rule of moderation.
+
+## A second reading of that
+
+By the tester of the handoff's fourth fixes, a model, from reading. Nothing was built.
+
+**Purges and bans: it holds.** Each is within the guard's stated limits, and a rule would only change a number.
+
+**The heir: refuted.** The third design changes no number. The guard says that a moderator's kick erases no circle, and that a moderator cannot inherit one. With a second key in the circle, the thief does both at once, to history of any age.
+A wait of 30 days for an heir by a moderator's kick closes that, as it does for an emptied circle. An honest heir's retention would begin later, which is a price. That part stays a bug.

@@ -120,3 +120,12 @@ They take it, and fall silent. If the owner can then never go elsewhere, two lia
 
 The absent member reaches only those two. They show the bytes of the world in which that handoff succeeded and the owner has been away since, which the member must accept there.
 Only a word from the owner or a third server that is newer than the request tells them apart, and to wait for one lets an absent owner or a dead hint stop the group. So this is the limit of a client that hears from nobody who knows better.
+
+## A second reading of that
+
+By the tester of the handoff's fourth fixes, a model, from reading. Nothing was built.
+
+**The harm is impossible to prevent, but the bug as it is named is a price.** Two liars can always leave an absent member on a branch, as any authority can after a declared loss.
+But the argument needs a handoff that the owner has made final. Today an order is enough, and she is told that it failed and that nothing was lost.
+If her last signature were the point of no return, as the section before proposes, an order that failed would give no branch, and each branch would have a declared loss that she and the members see.
+That costs a new record, and an owner who stays to the end. The expected failure should stay.

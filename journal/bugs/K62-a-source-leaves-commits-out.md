@@ -173,3 +173,13 @@ An honest source commits the same bytes for a member who joins direct and names 
 
 To sign the address into the member's entry does not close it either: any member may name the same home, and four of their addresses displace the true one. It would take the home's signed card in every join,
 so that nobody whose home is down could join, and stored histories have none. The same lie keeps a home from being asked for its head.
+
+## A second reading of that
+
+By the tester of the handoff's fourth fixes, a model, from reading. Nothing was built.
+
+**The owner's own circle: refuted as an impossibility.** The client and the target get the same bytes, but the owner knows whether she has left.
+`handoff` could name each circle that her device holds and the source no longer shows, and go on only at her word, as it does for a lost head. Nothing of an erased circle is kept, and old erasures are covered.
+It costs a question to an owner who left on another device, a choice in both libraries, and the test that such a circle stops no handoff.
+
+The argument holds for a circle that she was put out of unknown to her. It also holds that the authority may remove anyone from a circle, though its members see that.

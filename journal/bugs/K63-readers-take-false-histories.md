@@ -135,3 +135,16 @@ A reader who did read P, and has since skipped or restarted, could remember it a
 
 A lead asked that an heir's warrant show the going of the latest owner in it. The liar chooses what is in it, and leaves the later owners out, unless only they have let its heir in.
 And an honest warrant could fail: if A passes the circle to B, gets it back and leaves, the latest title is B's, who has not gone. Entries sign no position, so no order of them proves who was last. Nothing was changed.
+
+## A second reading of that
+
+By the tester of the handoff's fourth fixes, a model, from reading. Nothing was built.
+
+**An entry twice: refuted, it is a price.** The bound on memory holds for a reader who gets no help. The authority could keep a tree of the live entries' hashes, and prove each new one absent from it.
+The reader then keeps one root, and computes the next from the proof, so it trusts nothing. By arithmetic that is about 640 bytes for each commit among 600,000, and a new kind of frame.
+A reader with a disk could also keep the hashes there.
+
+**A demotion, for a reader who skips: holds for formats of hashes and signatures.** It is stated too widely: a succinct proof of the fold is computed by the authority too, and cannot be false.
+That is a price, far past this product's. The reader who did read P is open, as the text says.
+
+**Heirs:** not refuted.

@@ -75,3 +75,12 @@ Nothing was built. Take two worlds that differ only in what hidden circles hold 
   To serve the visible streams first would put one group under two authorities, where a ban must be atomic over all its streams.
 
 `Busy` now has an expected failure, in `private/weighing.rs`.
+
+## A second reading of that
+
+By the tester of the handoff's fourth fixes, a model, from reading. Nothing was built.
+
+**Time under load, and `Busy`: they hold,** for a server that must give one circle more than a member's equal share. They cover traffic of the same moment only.
+
+**A handoff's duration: a price, as the text says, and overstated.** Only perfect hiding needs the largest wait. To round the wait up to a power of two would at most double it, and show a few bits in place of a weight.
+It was not tried, so this part has had no attempt. Since K168 a seal's deadline also keeps, for every later member, the seconds from the promise to the release. Past 1,024 streams those grow with the circles.

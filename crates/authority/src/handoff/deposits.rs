@@ -21,20 +21,26 @@ use crate::LocalTenure;
 /// Under way at once. It begins with one, so that a slow link shows progress before writers are let go.
 const REQUESTS_MAX: usize = 16;
 
-/// The source's end. `taken` counts those that the target has, over all tries: each prolongs the freeze once.
+/// The source's end. `taken` counts those that the target has, over all tries: each prolongs the freeze once,
+/// as does the target's being ready, so that the first does not get only what the remainder has left.
 pub async fn send_deposits(
     local: &LocalTenure,
     courier: &Courier,
     (group, heads): (&Arc<Group>, Hash),
-    taken: &mut usize,
+    taken: &mut Option<usize>,
 ) -> Result<(), Failure> {
+    if taken.is_none() {
+        courier.patience.prolong_freeze();
+    }
+    let taken = taken.get_or_insert(0);
     let (host, tenure, attempt) = (&local.replica().host, local.id.next(), group.tenure.attempt);
     let send = |(number, streams): (u32, Vec<StreamId>)| async move {
         let (group, key, salt) = (group.clone(), group.deposits_key(heads), host.random.bytes());
         let deposit = host.threads.read(move || group.deposit(&key, &streams, salt)).await;
         let deposit = deposit.ok_or(Failure::Final(HandoffOutcome::CopyFailed))?;
         let request = PeerRequest::Deposit { tenure, attempt, number, deposit };
-        courier.send(&request, Pace::Urgent).await
+        // Only the copy's window keeps them from sharing a thin link until all are late.
+        courier.send(&request, Pace::Bulk(courier.turn().await)).await
     };
     let mut left = (0..).zip(group.deposits_streams()).skip(*taken);
     let mut requests = FuturesOrdered::new();

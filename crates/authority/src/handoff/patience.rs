@@ -44,7 +44,7 @@ impl Patience {
         });
     }
 
-    /// The target has taken one more deposit.
+    /// The target is ready for its first deposit, or has taken one more.
     pub fn prolong_freeze(&self) {
         let now = Instant::now();
         self.0.send_modify(|it| (it.moved_at, it.ends_at) = (Some(now), now + FREEZE_WAIT));

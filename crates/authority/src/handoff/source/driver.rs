@@ -30,8 +30,8 @@ struct Driver {
     group: Arc<Group>,
     /// The digest of its heads, once it is frozen.
     heads: Hash,
-    /// How many deposits the target has taken.
-    deposited: usize,
+    /// How many deposits the target has taken, once it has been ready for them.
+    deposited: Option<usize>,
     /// The target's last answer to an offer.
     accepted: Option<(Signed<Succession>, Signed<Card>)>,
     /// From that answer until a failure.
@@ -70,7 +70,7 @@ pub async fn drive(local: LocalTenure, number: u64, attempt: Attempt, courier: A
         courier: courier.clone(),
         group,
         heads: Hash::ZERO,
-        deposited: 0,
+        deposited: None,
         accepted,
         sender,
         foreteller,

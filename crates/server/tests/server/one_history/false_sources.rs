@@ -121,8 +121,8 @@ impl Source {
         let heads = hash(Tag::Server, &("heads", self.chain.group(), heads));
         let answer = self.step(self.copy(usize::MAX, NextStep::Ready(heads))).await;
         assert!(matches!(answer, PeerFrame::Ready { .. }), "{answer:?}");
-        self.time = self.caller.now();
         let seals = Vec::from_iter(tips.iter().map(|tip| {
+            self.time = self.caller.now().max(tip.time());
             let seal = Content::Seal { position: tip.size(), previous: tip.previous(), server };
             self.commit("tenure", tip.stream(), seal)
         }));
@@ -405,4 +405,27 @@ fn a_copy_is_refused_if_it_has_a_card_that_its_home_has_not_signed() {
             assert_eq!(matches!(answer, PeerFrame::No), signer == "source", "{answer:?}");
         });
     }
+}
+
+/// A reader who is shown these two entries gives up the honest tenure's heads, and blames it.
+#[test]
+#[should_panic(expected = "K1311: an honest tenure's circle passes for a later one")]
+fn a_circle_that_is_dated_ahead_is_no_proof_against_the_tenure_that_served_it() {
+    run(async {
+        let mut source = Source::new(0).await;
+        source.time += 3600;
+        let created = source.commit("owner", StreamId::ZERO, creation());
+        source.hand_off().await;
+        let (scene, stream) = (&source.scene, source.wide());
+        let group = scene.owner.client().group(source.chain.group(), &[scene.first.hint()]);
+        assert!(group.snapshot().await.unwrap().stream(created.stream).is_some());
+        let third = scene.site("third").await;
+        source.caller.tenure = group.hand_off(&third.hint()).await.unwrap().number;
+        source.caller.reader = Some(group);
+        let ask = source.caller.ask(&key_of("owner"), Operation::Seal { stream, tenure: 1 });
+        let answer = source.caller.call((&third, 0), &ask).await;
+        let [Verdict::Seal(Some(seal))] = verdicts(&answer) else { panic!("{answer:?}") };
+        let is_later = created.entry.postdates(seal);
+        assert!(!is_later, "K1311: an honest tenure's circle passes for a later one");
+    });
 }

@@ -129,3 +129,30 @@ fn a_target_that_is_cut_off_among_the_deposits_frees_the_writers_and_can_be_trie
         scene.audit().await;
     });
 }
+
+/// K1310: what once carried the seals must carry the deposits.
+fn hand_off_over(uplink: Uplink) {
+    run(async {
+        let scene = scene_with(1200).await;
+        let target = scene.site("second").await;
+        scene.world.set_uplink(&target.config.replicas, uplink);
+        scene.owner.hand_off(&target.hint()).await.expect("K1310: the deposits were too slow");
+        scene.audit().await;
+    });
+}
+
+#[test]
+fn the_deposits_cross_a_link_with_a_long_round_trip() {
+    hand_off_over(Uplink { delay: ms(800), ..Uplink::default() });
+}
+
+#[test]
+fn the_deposits_cross_a_thin_link() {
+    hand_off_over(Uplink { bits_per_s: Some(128_000), ..far() });
+}
+
+#[test]
+#[should_panic(expected = "K1310: the deposits were too slow")]
+fn the_deposits_cross_a_link_on_which_two_outlast_the_freeze() {
+    hand_off_over(Uplink { bits_per_s: Some(64_000), ..far() });
+}
