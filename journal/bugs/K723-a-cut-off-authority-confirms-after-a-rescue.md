@@ -24,3 +24,7 @@ I halved the lease from 20 s, since a replica that finds it over asks for itself
 **Open: a cut-off server with no witness but its standby, or with one that the rescuer cannot reach, goes on.** Take two runs. In one the standby is dead, and so is each witness that this server does not hear. In the other they are cut off from it, and have rescued the group.
 It receives the same bytes in both. In the first it must serve, since a dead standby may stop no group that hears from its witnesses, or has none. So it serves in the second.
 The rescuer sees the same as if those servers were dead, and then the owner must be able to go on. Only giving up one of these two closes it. The expected failure is in `crates/server/tests/known/two_histories.rs`.
+
+## What the wait costs elsewhere
+
+The case `rescue/21` allows a rescue under 12 s, and now fails: its one rescue succeeds after 14. `standby.toml` keeps every gate, but misses its budget for the rescue, which was left as it is. `guildhall demo` rescues a group too, and so takes 12 s more.
