@@ -33,3 +33,9 @@ With the pause, 20 of 20 pairs restored, ten in each order, 2 s apart and under 
 | Silence until `reopen` | A trial that shows anything includes that step, and a home of one replica has none. |
 
 `backup --check` tries a backup with no key and no network.
+
+## A second reading
+
+By the third tester of stores and rescues, a model. Nothing was built.
+
+**It holds only while the real server is down or cut off.** A trial is usually run beside a working server. A witness that hears a restore announce itself could first call the addresses that it knows, and refuse if an unrestored process with that key answers. The witness makes that call, so equal addresses do not defeat it. So no complete fix exists, but the common case has one.

@@ -26,3 +26,10 @@ An emptied circle's name, topic and members stayed while the standby was away.
 
 **The members' keys: no fix exists** beside the promise that a liar cannot make a standby drop a circle. All that tells a true end from a false one is the members' own signatures on their goings, and those name their keys.
 A source that erases them after any bound sends from then on what a liar would send after the same silence. The standby must then believe both, or keep every text. The owner can end the wait at any time, by dismissing the standby.
+
+## A second reading
+
+By the third tester of stores and rescues, a model. Nothing was built.
+
+**Refuted as an impossibility.** The argument assumes that the source must be able to read what it keeps. It could encrypt the circle's commits of state to the standby's key, and erase the plain ones on time. Its disks and backups would then name nobody. The standby, which reads every circle anyway, would open and verify them on its return.
+The price is encryption to a server's key, and a sealed value that handoffs and backups carry. Its size would still show. So this is open, not impossible.

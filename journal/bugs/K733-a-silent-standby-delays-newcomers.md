@@ -25,3 +25,9 @@ while the standby is silent, lease or no lease, and the first row holds.
 
 Both were taken back: a false receipt is worse than the wait. The lease does not help where the old server has no witness, or keeps one.
 `a_newcomer_hears_of_a_rescue_from_a_distant_standby_...` in `saved/strays.rs` guards the second column.
+
+## A second reading
+
+By the third tester of stores and rescues, a model. Nothing was built.
+
+**It holds for a newcomer with no home,** who has no memory and nobody to trust. It does not show that every newcomer must wait. A home that has asked the standby within the last few seconds, and waited its second in vain, could say so to its own users. That word would be no older than a vouch may be. It would be unsafe for a user who can reach a standby that their home cannot.

@@ -28,3 +28,10 @@ The record is a valid chain, and whoever holds it shows it. The standby cannot t
 | Have the witness file only a promise to stop vouching, and give it the record once the standby has committed | Sound, but the witness is then in doubt, and mute for the group, for as long as the standby is away. A dead standby could stop a group whose witness answers. |
 
 The expected failure is in `known/strays.rs`.
+
+## A second reading
+
+By the third tester of stores and rescues, a model. Nothing was built.
+
+**The core holds:** the standby cannot learn what a dead witness filed. **The third row is too strong.** A dismissal that cites the hash of the rescue's order is provably later than that, and a cut-off device cannot cite it. Settlements already leave orders in this way.
+So the device that gave the order could spare its owner the stop and the settlement. That would undo a rescue that had begun unknown to her, and does nothing if she stays idle.

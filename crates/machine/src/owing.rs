@@ -50,8 +50,16 @@ impl Stream {
         let singles = found.iter().filter(|it| it.start + 1 == it.end).map(|it| it.start);
         let stripped = self.state().names.awaited.keys().map(|(_, slot)| *slot);
         let names = singles.chain(stripped).filter(|slot| self.state().uses_text_at(*slot));
-        let edges = BTreeSet::from_iter(names.flat_map(|slot| [slot, slot + 1]));
-        let ranges = merged(found.iter().cloned().chain(self.owed.beyond(0)).collect(), &edges);
+        let names = BTreeSet::from_iter(names);
+        let edges = BTreeSet::from_iter(names.iter().flat_map(|&slot| [slot, slot + 1]));
+        let all = found.iter().cloned().chain(self.owed.beyond(0));
+        let whole = merged(all.collect(), &BTreeSet::new());
+        let mut ranges = merged(whole.clone(), &edges);
+        // One slot that is left over beside a name would lose a text that nobody has purged.
+        ranges.retain(|it| {
+            let takes_text = it.start + 1 == it.end && self.state().uses_text_at(it.start);
+            !takes_text || names.contains(&it.start) || whole.contains(it)
+        });
         let numbering = self.numbering(chain)?;
         let placed =
             |it: Positions| numbering.position(it.start)..numbering.position(it.end - 1) + 1;

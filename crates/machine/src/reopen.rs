@@ -121,6 +121,10 @@ impl View {
             // A spare is older than the copy beside it, unless that cannot go on.
             let age = match takes_any && held.id() == held.id().spare() {
                 true => (TenureId::current(&held.tenure.chain).next(), 1),
+                // Its id may be one out of the way.
+                false if held.tenure.is_former_standbys() => {
+                    (TenureId::current(&held.tenure.chain), 2)
+                }
                 false => {
                     (held.id(), if held.is_torn() || self.has_more_in_spare(held) { 0 } else { 2 })
                 }

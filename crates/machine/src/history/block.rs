@@ -192,6 +192,12 @@ impl Block {
             match &mut slot {
                 Slot::Full { .. } if stripper.is_some() => slot.stripped(purge),
                 Slot::Full { .. } => slot.withheld(group, stream, purge),
+                // A range passes over a text that is in use, which only that later purge takes.
+                Slot::Stripped { purge: named, .. }
+                    if stripper.is_none() && *named > purge && !is_lost(encoded) =>
+                {
+                    None
+                }
                 Slot::Withheld { purge: named, .. } | Slot::Stripped { purge: named, .. } => {
                     let is_other = std::mem::replace(named, purge) != purge;
                     (is_other && (is_lost(encoded) || purges.lists_missing(purge))).then_some(slot)

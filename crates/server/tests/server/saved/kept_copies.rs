@@ -329,3 +329,34 @@ fn a_standby_of_a_branch_that_is_settled_away_keeps_its_copy_follows_purges_and_
         assert_eq!(texts.last().unwrap(), "ON THE LEFT BRANCH");
     });
 }
+
+#[test]
+fn a_rescue_takes_the_standbys_copy_although_a_beaten_and_a_passed_over_one_lie_beside_it() {
+    run(async {
+        let it = Guarded::new().await;
+        let Guarded { scene, standby, home, .. } = &it;
+        let device = scene.device(&key_of("owner"), Options::default());
+        for site in [standby, home] {
+            part(scene, &scene.first, site);
+            site.each(|node| scene.world.cut(device.node.address(), node.address()));
+        }
+        device.group.set_standby(None).await.unwrap();
+        scene.first.each(|node| scene.world.cut("owner:0", node.address()));
+        scene.owner.rescue(None).await.unwrap();
+        scene.say("on the left branch").await;
+        scene.world.heal();
+        sleep(seconds(60)).await;
+        scene.owner.settle(&scene.first.hint()).await.unwrap();
+        sleep(seconds(30)).await;
+        scene.owner.set_standby(Some(&standby.hint())).await.unwrap();
+        restore_without(&it, scene.stream).await;
+        scene.owner.reopen(Some(&scene.first.hint())).await.unwrap();
+        scene.owner.set_standby(Some(&standby.hint())).await.unwrap();
+        scene.say("newest").await;
+        sleep(seconds(30)).await;
+        assert!(holds(standby, "on the left branch") && holds(standby, "AFTER THE BACKUP"));
+        it.rescue().await;
+        let texts = texts(&history(&scene.owner, scene.stream).await);
+        assert_eq!(texts[texts.len() - 2..], ["newest", "rescued"]);
+    });
+}

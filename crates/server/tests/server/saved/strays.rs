@@ -2,9 +2,10 @@
 
 use futures::{FutureExt, StreamExt};
 use guildhall_client::{Options, View};
-use guildhall_protocol::Policy;
+use guildhall_protocol::{Policy, Setting};
 
 use crate::harness::*;
+use crate::saved::standbys::Guarded;
 use crate::stage::*;
 
 /// A group with a whole standby, and a member's home. Those two are then parted from its server.
@@ -123,5 +124,56 @@ fn a_restored_home_may_not_retire_while_the_authority_of_a_forgotten_group_is_aw
         keeper.restore(&home, &[0]).await;
         let found = home.server(0).retirement().await.unwrap();
         assert!(found != <_>::default(), "the restored home may retire");
+    });
+}
+
+#[test]
+fn a_topic_in_use_that_a_loss_has_spanned_is_purged_later_and_still_verifies() {
+    for filler in [0, 140] {
+        run(async {
+            let Guarded { scene, standby, .. } = &Guarded::new().await;
+            let owner = &scene.owner;
+            let before = scene.say("before").await;
+            owner.set(scene.stream, Setting::Topic("REGRETTED".into())).await.unwrap();
+            scene.chatter(filler).await;
+            sleep(seconds(2)).await;
+            part(scene, &scene.first, standby);
+            scene.say("only here").await;
+            owner.rescue(None).await.unwrap();
+            scene.world.heal();
+            owner.purge(scene.stream, vec![before..before + 2; 1]).await.unwrap();
+            sleep(seconds(120)).await;
+            standby.crash_all();
+            owner.reopen(Some(&scene.first.hint())).await.unwrap();
+            owner.purge(scene.stream, vec![before + 1..before + 2; 1]).await.unwrap();
+            let _third = scene.hand_off("third").await;
+            scene.audit().await;
+        });
+    }
+}
+
+#[test]
+fn a_loss_takes_no_name_that_only_a_range_has_spanned() {
+    run(async {
+        let Guarded { scene, standby, member, .. } = &Guarded::new().await;
+        let owner = &scene.owner;
+        member.group.set_name("INNOCENT").await.unwrap();
+        owner.set_name("REGRETTED").await.unwrap();
+        let end = scene.say("spam").await + 1;
+        sleep(seconds(2)).await;
+        part(scene, &scene.first, standby);
+        scene.say("only here").await;
+        owner.rescue(None).await.unwrap();
+        scene.world.heal();
+        for range in [end - 3..end, end - 2..end - 1] {
+            owner.purge(scene.stream, vec![range]).await.unwrap();
+        }
+        sleep(seconds(120)).await;
+        standby.crash_all();
+        owner.reopen(Some(&scene.first.hint())).await.unwrap();
+        sleep(seconds(120)).await;
+        assert!(scene.first.files_with(b"REGRETTED").is_empty());
+        assert!(!scene.first.files_with(b"INNOCENT").is_empty(), "nobody has purged it");
+        scene.audit().await;
     });
 }

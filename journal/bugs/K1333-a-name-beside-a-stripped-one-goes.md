@@ -1,0 +1,11 @@
+# K1333: a name that nobody purged goes with its neighbour
+
+**Fixed.** Found by the third tester of stores and rescues, a model, by reading, and then in 2 of 2 runs on real processes. The story passed before the fix of K87.
+
+**How it showed.** A purged range begins at one member's present name, which it does not take. The name in the next slot is purged by itself. A stopped copy follows both purges and goes on. Both names are gone.
+
+**Cause.** The loss gives the stripped name a range of its own. That cut left a range of one slot beside it, and such a range takes a text in use.
+
+**Fix.** Such a remainder is left out if its text is in use. By reading, one way stays: a range that begins at a name in the copy's very last slot is clipped to that slot, and takes it.
+
+**Test.** `a_loss_takes_no_name_that_only_a_range_has_spanned`, seen to fail first.
