@@ -117,3 +117,18 @@ A second reader, a model, read these against the history.
 | `saved/writers.rs` | It allows one more outcome, but only that exact error, and only for a text that the model no longer expects. |
 
 That reader changed `empty_losses.rs` and `empty-losses.test.ts` for [K1300](../bugs/K1300-a-resumed-reader-misses-a-loss.md). Nobody else has read that change.
+
+## The tests of standbys, kept copies and retirement
+
+A second reader, a model, read each change against the history. None was tried on a planted fault.
+
+| Test | Verdict |
+|---|---|
+| `what_shows_a_circles_end…` | Rightly changed by K470, and stricter at its end: the id must go as well as the name. |
+| `a_standby_that_is_far_behind_a_purge…` | As strict. Only its set-up changed, so that it still reaches a second copy. |
+| The judge's `spent_at` | **Looser.** It excuses any unsent purge in a spent circle, by any author, where only the authority's `Missing` needs that. Nobody can read such a circle, so it stands. |
+| `no_refused_order_shows_whether…` | **Looser, as the product is.** The owner's named order was the probe that it ruled out. Its answer now shows whether a copy was kept, even for a hidden circle alone. That has no expected failure. |
+| `retirement.rs`, both | As strict. Each still compares the whole answer. |
+| `a_member_with_no_home_is_not_promised…` | Stricter: it demands a refusal where it took a warning. |
+| `continuity.rs` | It follows K927's rule, and has a new case on each side of that. |
+| K1203's wait | Right. The story images a disk, which promises nothing for a replica that is behind. It draws the same dice and checks the same. That the image has the copy is still not demanded. |
