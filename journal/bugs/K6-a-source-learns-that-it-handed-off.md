@@ -60,3 +60,6 @@ A group with a standby, a handoff under way or 32 losses does not. The cases `li
 | Two TypeScript tests failed. `checks/` and the page were not run. | Not traced |
 
 A snapshot of a cleanly stopped server would still fork: that is claim A of [the decision](../decisions/the-start-rule-and-the-lease.md). A client's head with its first write was not built. It could only narrow this, since a member who lacks the lost commit may write first.
+
+A second reader, a model, read the attempt. **No row of the table shows that it cannot be done:** the first is one untraced fault, and the rest are work on tests. Leaving it out was right while that fault stands.
+It also left out groups with a standby, of which [K1320](K1320-a-standby-vouched-for-a-short-rollback.md) closes a part. A following backup that notices a rollback still tells the server nothing.

@@ -56,3 +56,5 @@ The test is `a_source_that_goes_back_to_before_its_handoff_confirms_nothing` in 
 
 The argument, for a second reader. In one run the source is rebooted. In the other it hands the group on, goes back to the disks of the first, and starts, while no successor or witness reaches it. Its disks and all that it receives are the same.
 A plain reboot with no witness must need no operator, so it serves in the first run after some finite wait, and so in the second. A longer wait only moves the bound. New positions would keep its receipts from colliding, but they would still be lost.
+
+A second reader, a model, tried to refute that. **It stands for a successor that cannot reach the source.** It does not cover one that could and does not call: the fifth former server, and [K1222](K1222-a-former-server-of-0.5.0-is-never-called.md).

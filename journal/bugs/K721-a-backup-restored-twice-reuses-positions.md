@@ -25,3 +25,6 @@ The test above no longer has the operator act, and failed so before the fix. `st
 Two restores of one backup that hear from nobody run one program on the same bytes. Only chance and the clock can part them, and there are at most 8,192 loss numbers while positions stay below 2⁵³. So among 8,193 such restores two share one, whatever the rule, and two independent draws do with a chance of at least 1 in 8,192.
 The clock does no better in general: the number must rise along a chain, so it would have to wrap, and two restores may be made at one time. Drawing from all the room would gain a factor of 8 for the first loss, and leave about 7 numbers after ten.
 Only wider positions close it, which changes every stream's format and ends their being JSON numbers. That was not built.
+
+A second reader, a model, tried to refute that. **The counting stands, but "the same bytes" is a choice where both restores read one directory.** A restore could count itself there, if it may write, and the next could draw from another range.
+That would close the case as it was found, and leave copies of a backup and read-only ones. Wider positions would only make a match unlikely. Neither was built.

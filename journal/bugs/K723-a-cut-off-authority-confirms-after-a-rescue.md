@@ -28,3 +28,8 @@ The rescuer sees the same as if those servers were dead, and then the owner must
 ## What the wait costs elsewhere
 
 The case `rescue/21` allows a rescue under 12 s, and now fails: its one rescue succeeds after 14. `standby.toml` keeps every gate, but misses its budget for the rescue, which was left as it is. `guildhall demo` rescues a group too, and so takes 12 s more.
+
+## An attempt to refute the remainder
+
+By a model that did not write it, and by reading. **The argument stands,** given that a dead standby may stop no group that still hears one witness. That is a choice: a majority of witnesses on both sides would close it, and stop more groups.
+**Its list is too short.** The old server also has no lease that ends while a witness or the standby [speaks another wire version](K1025-the-first-to-upgrade-waits.md), after `confirm-silence`, or in the decision's case F. The two runs do not cover the first of these, since the bytes differ.

@@ -45,7 +45,7 @@ That is possible, but each time takes a record of the chain, which is finite. So
 
 **B. The same for a snapshot of a running server** can be closed: leave the positions only after an unclean stop. That was [built, and is not in the product](../bugs/K6-a-source-learns-that-it-handed-off.md#new-positions-after-an-unclean-stop). Nor does a client send its head with its first write.
 
-**C. A witness that answers may have missed the lost commits.** It has a tick of up to 13 s before, or an older one if it was down. To wait for all witnesses breaks the first bound.
+**C. A witness that answers may have missed the lost commits.** It has a tick of up to 13 s before, or an older one if it was down. To wait for all witnesses breaks the first bound. A standby [also shows its last cut](../bugs/K1320-a-standby-vouched-for-a-short-rollback.md).
 
 **D. Closed:** [a rescue waits for the lease to end](../bugs/K723-a-cut-off-authority-confirms-after-a-rescue.md).
 

@@ -132,3 +132,8 @@ A second reader, a model, read each change against the history. None was tried o
 | `a_member_with_no_home_is_not_promised…` | Stricter: it demands a refusal where it took a warning. |
 | `continuity.rs` | It follows K927's rule, and has a new case on each side of that. |
 | K1203's wait | Right. The story images a disk, which promises nothing for a replica that is behind. It draws the same dice and checks the same. That the image has the copy is still not demanded. |
+
+## The bounds on a rescue's time
+
+A second reader, a model, read the three in `saved/standbys.rs` that gained `LEASE_END`: `a_rescue_takes_seconds…`, `a_standby_that_missed_a_handoff…` and `a_rescue_goes_on_when_its_owner_hangs_up`.
+**Rightly changed.** In each the old server cannot stand down, so K723's wait is due. The 3 or 5 s beyond it are unchanged, so a second wait would fail them. They name the constant, so they would not notice if it grew.

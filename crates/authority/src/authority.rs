@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use guildhall_flow::{Quotas, Turns};
 use guildhall_machine::TenureId;
-use guildhall_protocol::{GroupId, Hint, PublicKey, VouchTree};
+use guildhall_protocol::{GroupId, Hint, PublicKey, Signed, Statement, VouchTree};
 use guildhall_replica::{Load, Replica};
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, watch};
@@ -51,6 +51,8 @@ pub struct Authority {
     pub(crate) listens_since: OnceLock<Instant>,
     pub(crate) promises: Promises,
     pub(crate) relayed_heads: RelayedHeads,
+    /// As a standby: what this replica was last sent for each copy, and by whom.
+    pub(crate) last_heads: Mutex<BTreeMap<TenureId, (PublicKey, Signed<Statement>)>>,
     /// Released tenures. See [`Self::is_target_silent`].
     pub(crate) silent_targets: Mutex<std::collections::BTreeSet<TenureId>>,
     /// One for each log.
@@ -83,6 +85,7 @@ impl Authority {
             listens_since: OnceLock::new(),
             promises: Promises::default(),
             relayed_heads: RelayedHeads::default(),
+            last_heads: Mutex::default(),
             silent_targets: Mutex::default(),
         })
     }

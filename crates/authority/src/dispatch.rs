@@ -226,6 +226,10 @@ impl Authority {
                 handoff::take_deposit(&self.tenure(tenure), caller, attempt, (number, deposit))
                     .await?
             }
+            PeerRequest::Heads { tenure, attempt, statement } => {
+                self.tenure(tenure).keep_heads((caller, attempt), statement)?
+            }
+            PeerRequest::LastHeads { tenure } => self.tenure(tenure).last_heads(caller),
             PeerRequest::Waits { tenure, attempt, waits } => {
                 handoff::take_waits(&self.tenure(tenure), caller, attempt, waits).await?
             }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::{join_all, try_join_all};
+use guildhall_flow::RETRY_MAX;
 use guildhall_machine::history::{ReadError, Reader};
 use guildhall_machine::{Command, Halt, Known, Outcome, TenureId};
 use guildhall_protocol::{
@@ -13,7 +14,6 @@ use guildhall_protocol::{
 use guildhall_replica::{Answer, BATCH_CLAIMS, COMMAND_BYTES, Floor, Load, Shard, bad_request};
 use guildhall_trunk::SEEN_MAX;
 
-use crate::rollback::{hold_all, shows_lost_handoff};
 use crate::{Authority, handoff};
 
 impl Authority {
@@ -89,14 +89,6 @@ impl Authority {
         if let Some(better) = better
             && !self.is_dead_end(&better).await?
         {
-            // One chain stands for all, since a successor may have more than it can show in time.
-            if shows_lost_handoff(&shard.view(), &better.chain) {
-                let (replica, better) = (self.replica.clone(), better.clone());
-                self.replica.spawn(async move {
-                    let _ = replica.file(&better).await;
-                    hold_all(&replica, 0, 0).await;
-                });
-            }
             if let Err(problem) = self.replica.file(&better).await {
                 // The caller will try again, and until then users need not go to a former authority.
                 self.replica.learn_verified(better);
@@ -194,6 +186,19 @@ impl Authority {
             }
         }
         Ok(())
+    }
+
+    /// The same for heads that a standby has kept. Nobody shows those again, so this outlasts an outage.
+    pub(crate) async fn check_kept(self: &Arc<Self>, signed: &Signed<Statement>) {
+        while self.claim_to_be_own(signed).is_some_and(|own| signed.is_by(own.key))
+            && matches!(self.lacks(&signed.value, true).await, Ok(true))
+        {
+            self.replica.shard(signed.value.group).until_confirmed().await;
+            if self.stop_if_lacking(&signed.value, true).await.is_ok() {
+                return;
+            }
+            tokio::time::sleep(RETRY_MAX).await;
+        }
     }
 
     /// `shown` must be [the tenure's own](Self::claim_to_be_own), and the view confirmed.

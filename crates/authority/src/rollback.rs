@@ -3,11 +3,10 @@
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use futures::future::try_join_all;
 use guildhall_flow::{RETRY_MAX, SWEEP_PERIOD, Unavailable};
-use guildhall_machine::{Command, Group, View};
-use guildhall_protocol::{Chain, Signed, Tick, Time};
-use guildhall_replica::Replica;
+use guildhall_machine::{Command, Group};
+use guildhall_protocol::{Signed, Tick};
+use guildhall_replica::{Replica, hold_all};
 use tokio::time::{sleep, timeout};
 
 /// How long a group's first answer after a start waits for a witness, or a target's promise.
@@ -81,28 +80,4 @@ pub async fn hold_if_lost(replica: &Replica, mut ticks: Vec<Signed<Tick>>) -> Op
         return Some(());
     };
     hold_all(replica, since, shown).await
-}
-
-/// Whether `shown` has a handoff by a tenure that still governs in the current `view`. Only the log signs
-/// one, so the disks have gone back, and any other group may have been handed on as well.
-pub fn shows_lost_handoff(view: &View, shown: &Chain) -> bool {
-    view.held(shown.group()).filter(|it| it.tenure.governs()).any(|held| {
-        let (own, key) = (held.tenure.chain.current(), held.tenure.key.public());
-        shown.tenure(own.number).is_some_and(|it| it.record == own.record && it.key == key)
-            && shown.tenure(own.number + 1).is_some_and(|next| next.copied.is_none())
-    })
-}
-
-/// The disks have gone back to no earlier than `since`, from at least `shown`. `None` if that could not be stored.
-pub async fn hold_all(replica: &Replica, since: Time, shown: Time) -> Option<()> {
-    let (first, others) = replica.shards.split_first()?;
-    tracing::error!(
-        since,
-        shown,
-        "holding all groups: a witness shows that this server's disks have gone back"
-    );
-    let hold = Command::WentBack { since, shown };
-    // The first log goes last, since from then on the ticks show nothing.
-    try_join_all(others.iter().map(|shard| shard.propose(&hold))).await.ok()?;
-    first.propose(&hold).await.ok().map(drop)
 }

@@ -11,6 +11,7 @@ use guildhall_protocol::{
 use tokio::time::sleep;
 
 use crate::disk::Floor;
+use crate::rollback::{has_lost_handoff, hold_all};
 use crate::space::COMMAND_BYTES;
 use crate::{Notice, Replica, Shard};
 
@@ -135,7 +136,16 @@ impl Replica {
         Ok(())
     }
 
-    pub async fn file(&self, known: &Known) -> Result<(), Problem> {
+    pub async fn file(self: &Arc<Self>, known: &Known) -> Result<(), Problem> {
+        let shard = self.shard(known.chain.group());
+        // One chain stands for all, whoever brings it. Once it is filed, it shows nothing more.
+        if has_lost_handoff(shard, &known.chain).await.or(Err(Problem::Unavailable))? {
+            let (replica, known) = (self.clone(), known.clone());
+            self.spawn(async move {
+                let _ = replica.propose_chain(&known, &Command::Learn(known.clone())).await;
+                hold_all(&replica, 0, 0).await;
+            });
+        }
         self.propose_chain(known, &Command::Learn(known.clone())).await
     }
 

@@ -101,6 +101,10 @@ pub enum PeerRequest {
     Deposit { tenure: TenureId, attempt: u64, number: u32, deposit: guildhall_protocol::Parcel },
     /// By the target of this order, to a home: what is the newest group-wide head that you have relayed?
     Relayed { order: Signed<Order> },
+    /// By a standby's source, beside a cut: keep these newest heads of it.
+    Heads { tenure: TenureId, attempt: u64, statement: Signed<guildhall_protocol::Statement> },
+    /// By the same, after a start: which were the last?
+    LastHeads { tenure: TenureId },
 }
 
 #[doc(hidden)]
@@ -238,7 +242,7 @@ pub enum PeerFrame {
     MoreUnless(Head),
     /// A standby has seen the circles spent.
     Roll(guildhall_machine::Roll),
-    /// The statement of a tail's frame.
+    /// The statement of a tail's frame, or of a standby's last cut.
     Relayed(Signed<guildhall_protocol::Statement>),
 }
 

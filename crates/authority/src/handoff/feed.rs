@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join;
 use guildhall_flow::CALL_LIMIT;
 use guildhall_host::Lane;
 use guildhall_machine::{Ancestry, Command, Group, Misdated, NextStep, Taken};
@@ -14,6 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::courier::{Courier, Failure, Pace, again};
 use super::foretelling::Foreteller;
+use super::last_heads::sign_heads;
 use super::relief::{Relief, Searched};
 use super::sender::{REQUESTS_MAX, Sender};
 use super::waits::send_waits;
@@ -225,13 +227,26 @@ impl Feed {
                     self.send_dates(courier, attempt, (misdated.clone(), ancestry)).await?;
                 }
                 let then = NextStep::Cut { heads: group.heads_digest(), time, taken };
+                let heads = sign_heads(sent.as_deref(), &group);
                 let waits = match sent.replace(group.clone()) {
                     Some(before) => Vec::from_iter(group.unseen_waits(&before, time)),
                     None => Vec::from_iter(group.waits(time)),
                 };
                 let spent = group.spent_circles(self.local.shard().log.now()).into_iter().next();
-                sender.pass(group.clone(), then, true).await?;
-                sender.finish().await?;
+                let heads = async {
+                    if let Some(statement) = heads {
+                        let tenure = self.local.id.next();
+                        let request = PeerRequest::Heads { tenure, attempt, statement };
+                        // The copy's own requests tell why the feed has failed.
+                        let _ = courier.send(&request, Pace::Urgent).await;
+                    }
+                    Ok(())
+                };
+                let copy = async {
+                    sender.pass(group.clone(), then, true).await?;
+                    sender.finish().await
+                };
+                try_join(copy, heads).await?;
                 sender.is_kept_whole = true;
                 send_waits(&self.local, courier, attempt, &waits).await?;
                 // A former server erases its copy if these cover it, so they follow their commits.

@@ -11,6 +11,7 @@ mod foretelling;
 mod fragments;
 mod grounds;
 mod import;
+mod last_heads;
 mod later_purges;
 mod mandate;
 #[cfg(test)]

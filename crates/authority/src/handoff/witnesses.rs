@@ -8,7 +8,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::{join_all, join3};
 use futures::{StreamExt, stream};
 use guildhall_host::Lane;
 use guildhall_machine::{Phase, TenureState};
@@ -96,7 +96,12 @@ impl LocalTenure {
             let hear = async |hint| self.hear(hint, last).await;
             let witnesses = witnesses_of(&cut.group, cut.time).filter(|hint| hint.server != own);
             let counterpart = cut.group.tenure.counterpart().map(|it| self.ask_for_chain(it));
-            let (vouched, _) = join(join_all(witnesses.map(hear)), join_all(counterpart)).await;
+            let heads = self.ask_for_heads(&cut.group);
+            let (vouched, _, heads) =
+                join3(join_all(witnesses.map(hear)), join_all(counterpart), heads).await;
+            for signed in heads.unwrap_or_default() {
+                self.authority.check_kept(&signed).await;
+            }
             if !vouched.contains(&Some(true)) && !cut.group.tenure.is_copy() {
                 let until = *self.authority.listens_since.get_or_init(Instant::now) + LISTENING;
                 let _ = timeout_at(until, inquiry.has_ended.subscribe().wait_for(|it| *it)).await;

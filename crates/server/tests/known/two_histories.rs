@@ -62,3 +62,23 @@ fn a_server_with_no_witness_confirms_nothing_after_a_rescue() {
         assert!(sent.is_err(), "K723: the old server gave a receipt after the rescue");
     });
 }
+
+#[test]
+#[should_panic(expected = "K1320: one position has two receipts")]
+fn a_standby_that_has_restarted_shows_a_rollback_that_is_shorter_than_a_tick() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (standby, writer) = (scene.site("standby").await, scene.member().await);
+        scene.owner.set_standby(Some(&standby.hint())).await.unwrap();
+        sleep(seconds(3)).await;
+        let (disks, position) = (scene.first.back_up(), scene.say("saved").await);
+        sleep(seconds(1)).await;
+        scene.first.crash_all();
+        standby.crash_all();
+        standby.start_all().await;
+        scene.first.restore(&disks).await;
+        let sent = writer.group.send_text(scene.stream, "another").await;
+        let has_forked = sent.is_ok_and(|it| it.position() == position);
+        assert!(!has_forked, "K1320: one position has two receipts");
+    });
+}

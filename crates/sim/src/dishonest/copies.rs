@@ -89,6 +89,8 @@ pub fn group(request: &PeerRequest) -> Option<GroupId> {
         | PeerRequest::Dependents { tenure }
         | PeerRequest::Purges { tenure, .. }
         | PeerRequest::Waits { tenure, .. }
+        | PeerRequest::Heads { tenure, .. }
+        | PeerRequest::LastHeads { tenure }
         | PeerRequest::Deposit { tenure, .. }
         | PeerRequest::Foretold { tenure, .. }
         | PeerRequest::Fate { tenure, .. } => Some(tenure.group),

@@ -18,6 +18,7 @@ pub mod released_groups;
 pub mod renewals;
 pub mod rival_branches;
 pub mod rival_homes;
+mod rollback_signs;
 pub mod sealed_history;
 pub mod settlements;
 mod starts;
