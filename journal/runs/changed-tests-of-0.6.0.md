@@ -137,3 +137,20 @@ A second reader, a model, read each change against the history. None was tried o
 
 A second reader, a model, read the three in `saved/standbys.rs` that gained `LEASE_END`: `a_rescue_takes_seconds…`, `a_standby_that_missed_a_handoff…` and `a_rescue_goes_on_when_its_owner_hangs_up`.
 **Rightly changed.** In each the old server cannot stand down, so K723's wait is due. The 3 or 5 s beyond it are unchanged, so a second wait would fail them. They name the constant, so they would not notice if it grew.
+
+## The tests of deposits and of liars
+
+The tester of the handoff's fourth fixes, a model, read these against the history. None was tried on a planted fault.
+
+| Test | Verdict |
+|---|---|
+| K168's expected failure, replaced by `carried_seals.rs` | Stricter: it compares sizes too. But it carries by hand, as the owner. A library's parcels are no longer counted. |
+| `a_member_can_leave_a_full_server…` | Stricter: the crowd also floods leaves. |
+| `disputes.rs`, 20 s for 600 | As strict. Disputes last only there now, and 600 s has a test of its own. |
+| K66's 43 s for 131 | Stricter than both tests that it replaces. It allows 3 s more than the promise, for going around the home. |
+| Spot checks known by `Check` | As strict. The tests that still match `Heads` send it themselves. |
+| `an_idle_tail_stays_open…` | As strict. A quarter of 240 s is the minute that it had before. |
+| `…without_a_message_that_a_home_has_relayed` | Stricter: the outcome is named, and a forked copy is tried too. |
+| `…without_the_address_of_a_members_home` | Another story, and no stricter one. A copy with no address at all, which can be refused, is still taken and has lost its test. |
+| `source/tests.rs`, 240 s for 300 | Rightly changed, with the stated limit. |
+| K1204's two | The outbox's is as strict. The page's is stricter for the 15 s, and allows one probe after 18. |

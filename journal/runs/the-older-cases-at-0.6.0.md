@@ -32,3 +32,19 @@ These [failed untraced](seeds-upgrades-and-cases-of-0.5.0.md) against 0.5.0. Eac
 |---|---|---|
 | `a_profile_that_cannot_be_written…` | `eb8f3427` begins the emptied home | Its set-up expects an empty disk to serve. The first start had spent `server.new`. |
 | `a_command_of_several_writes…` | `a46ed092` expects "no member, ban or invite" for "no such" | An error's words changed. Its exit code did not. |
+
+## All the cases
+
+All 267 scripts were played on a release build of `4ccfcb9c`, on a busy machine, and 224 passed. Four of the rest showed K1201 and K1202. `older/02`, which needs a quiet machine, failed and was not played again. `load/1` lacked the lab's program, and `record/` a Python module.
+
+The 129 that failed on 0.5.0 were played again on a debug build of `ae8cddd2`, and 124 passed. The 18 on plain use also passed with no trigger.
+
+| Case | Why it does not pass |
+|---|---|
+| `limits/03` | K6 |
+| `limits/18` | K65 |
+| `rescue/12` | K733 |
+| `rescue/21` | The rescue succeeds after 14 s, and the case allows under 12. It passed before a rescue waited for the lease (K723). |
+| `ledger/03` | It cannot set up. Its adapted copy passed on earlier builds. |
+
+`limits/17` passed that time by chance: K119 is open.

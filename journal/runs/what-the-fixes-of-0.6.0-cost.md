@@ -98,3 +98,35 @@ Three runs each are few, and which change caused a difference was not measured. 
 | `twins`, after | 15.4 | 10.6 | 8.3 / 15.4 | 15.1 | 30.3 | 119.6 | 206.2 |
 
 `standby` cuts an authority off three seconds before its group is rescued. That group's joins took 10.0 ms at the median and 2,973.8 ms at p99, and `rescue_lost_ms` was 50.4 (the budget is 2,000). The commit's p99, 22.7 ms, is near its budget of 25. In `twins` it was 15.1 ms and in `faults` 17.1, against 9.7 and 15.0 in the single runs at `6f8d8745`.
+
+## With a rescue that outlasts the lease
+
+Before is `4bba2ad5`, and after is `ea1988b4`. The kind of machine, the commands and the method are those of the last section. `standby`, `faults`, `twins` and the demo ran once, after only.
+
+No gate failed and no run was void, but **`standby` missed a budget and exited with 3: `handoff_done_s` was 12.4, and the budget is 2**. Every other run exited with 0. The gate `paging` checked nothing in `long-haul`, `standby` and `twins`.
+
+- In `standby`, the rescued group's joins took 12.2 ms at the median and **15,099.6 ms at p99**, against 2,973.8 at `47c059b6`. `rescue_lost_ms` was 33.7 (the budget is 2,000), and the rescue lost 21 writes.
+- The demo verified everything in **13.8 s**, against 1.6 at `47c059b6`. Both delays fit the 12 s that a rescue has waited for a silent server since `7a8a7320`.
+- In `long-haul`, three figures were higher in every run after than in any before. Their medians went from 166.7 to 172.0 ms (3.1%) for the commit's p99, from 215.6 to 221.5 s (2.7%) for the authorities' processor time, and from 15.1 to 17.5 ms for the median join.
+- In `smoke`, so was the whole run's join p99: its median went from 12.4 to 15.9 ms, and one run after took **50.8 ms**.
+- For the join's p99 at the switch and in calm, and for the pause, the ranges overlap.
+
+In the round "after 1", the machine waited 19.4 s for its host's processors, against 0.6 to 3.4 otherwise. Three runs each are few, and which change caused a difference was not measured. Times are in ms unless marked.
+
+| Run | Join p99, switch | Join p99, calm | Join median / p99, whole run | Commit p99, calm | Handoff's pause | Authorities' processor time, s | Largest authority replica, MiB |
+|---|---|---|---|---|---|---|---|
+| `smoke`, before 1 | 19.4 | 11.8 | 6.5 / 12.4 | 8.1 | 25.8 | 14.9 | 84.7 |
+| before 2 | 14.8 | 11.2 | 6.9 / 11.9 | 7.5 | 22.4 | 16.4 | 89.9 |
+| before 3 | 15.4 | 10.5 | 6.6 / 14.3 | 7.6 | 13.3 | 15.6 | 88.3 |
+| after 1 | 16.2 | 10.0 | 6.9 / 14.9 | 7.7 | 19.9 | 16.2 | 90.6 |
+| after 2 | 14.6 | 11.8 | 7.1 / 15.9 | 8.0 | 19.2 | 16.5 | 89.1 |
+| after 3 | 20.0 | 11.8 | 6.9 / 50.8 | 7.6 | 14.9 | 15.9 | 89.5 |
+| `long-haul`, before 1 | 166.7 | 146.6 | 15.1 / 150.5 | 166.7 | 32.3 | 215.6 | 512.5 |
+| before 2 | 168.8 | 146.3 | 14.2 / 165.3 | 166.5 | 10.7 | 208.6 | 518.1 |
+| before 3 | 172.1 | 162.8 | 16.0 / 167.2 | 167.2 | 27.5 | 216.4 | 534.4 |
+| after 1 | 157.0 | 150.5 | 21.3 / 155.5 | 174.5 | 21.2 | 230.8 | 505.6 |
+| after 2 | 178.7 | 159.6 | 16.7 / 162.6 | 172.0 | 34.0 | 221.5 | 506.4 |
+| after 3 | 174.5 | 149.0 | 17.5 / 156.2 | 172.0 | 31.9 | 219.4 | 517.8 |
+| `standby`, after | 37.8 | 24.3 | 13.5 / 25.7 | 18.3 | 15,208.4 | 165.3 | 489.9 |
+| `faults`, after | 49.7 | 18.4 | 11.1 / 1,693.0 | 15.8 | 35.9 | 443.3 | 668.2 |
+| `twins`, after | 10.3 | 14.4 | 7.8 / 14.4 | 13.4 | 28.7 | 117.0 | 212.2 |
