@@ -5,8 +5,8 @@ import { type IDBPDatabase, openDB } from "idb";
 import { holdsKeyOf } from "./stored-keys.js";
 
 const GROUP_PREFIX = "guildhall.group.";
-/** A save takes as long as the user has streams, so a busy tail cannot have one for each event. */
-const SAVE_PAUSE_MS = 1000;
+/** A save takes as long as the user has streams, so a busy tail cannot have one for each event. Another update follows each. */
+const SAVE_PAUSE_MS = 2000;
 const BY_NAME = new Intl.Collator(undefined, { numeric: true });
 
 /** A browser may otherwise drop the only copy of the key, when it is short of room or the site is long unused. */
