@@ -1,6 +1,6 @@
 # K184: a distant home is slow to say that it is cut off
 
-**A stated limit:** 5 s, or 3 s and 16 round trips if that is longer. A model found it while tracing [a timed test](K70-tests-that-rest-on-timing.md#a-home-that-is-cut-off). The manual said that the users of such a home are going again within 5 s.
+**Open on an idle link.** Elsewhere the wait is 5 s, or 3 s and 16 round trips if that is longer. A model found it while tracing [a timed test](K70-tests-that-rest-on-timing.md#a-home-that-is-cut-off). The manual said that the users of such a home are going again within 5 s.
 These are the slowest of 20 tails, on simulated time, with the home and its users equally far from the authority. It was not shown on real packets.
 
 | Round trip, ms | 20 | 80 | 150 | 200 | 300 | 500 |
@@ -34,3 +34,7 @@ The client's manual allowed 4 s more for that, which 125 ms breaks too. Both now
 
 No design gives 5 s at every distance: a timeout, a user's check and a new connection are some nine round trips. But calls side by side cost an outage of all three nothing, since each is called anyway.
 They cost a handshake only when one replica fails, and the second pair could be called together for free. That would save about 3 round trips of 16, and close nothing.
+
+## The idle link is a bug
+
+Its 5 s more are the price of few pings, and no impossibility, so the promise no longer allows them. No fix was tried. The expected failure is `the_tails_of_a_group_that_was_quiet_are_going_again_in_five_seconds`.

@@ -58,3 +58,8 @@ The argument, for a second reader. In one run the source is rebooted. In the oth
 A plain reboot with no witness must need no operator, so it serves in the first run after some finite wait, and so in the second. A longer wait only moves the bound. New positions would keep its receipts from colliding, but they would still be lost.
 
 A second reader, a model, tried to refute that. **It stands for a successor that cannot reach the source.** It does not cover one that could and does not call: the fifth former server, and [K1222](K1222-a-former-server-of-0.5.0-is-never-called.md).
+
+## The age of a word is a bug
+
+That a source's word stands for 10 s, or 10 minutes through a home, had stood among the limits that no design closes. It is a price: a word that is newer than the request would cost each join a handshake with each hint, which doubles its wait.
+So it is open. The expected failure is `a_hint_that_was_asked_just_before_a_handoff_is_asked_again`, in `one_history/unheard.rs`.

@@ -92,8 +92,7 @@ fn the_tails_of_a_distant_home_that_is_cut_off_are_going_again_in_the_promised_r
 }
 
 /// A quiet trunk is pinged every 5 s, and the cut may come just after a ping.
-#[test]
-fn the_tails_of_a_group_that_was_quiet_are_going_again_in_nine_seconds() {
+fn slowest_tail_of_a_quiet_group() -> Duration {
     let times = Vec::from_iter((0..12).map(|step| {
         run(async move {
             let world = Federation::new(Policy::SinceJoin).await;
@@ -110,7 +109,18 @@ fn the_tails_of_a_group_that_was_quiet_are_going_again_in_nine_seconds() {
         })
     }));
     println!("{times:?}");
-    assert!(times.iter().all(|time| *time < seconds(9)));
+    times.into_iter().max().unwrap()
+}
+
+#[test]
+fn the_tails_of_a_group_that_was_quiet_are_going_again_in_nine_seconds() {
+    assert!(slowest_tail_of_a_quiet_group() < seconds(9));
+}
+
+#[test]
+#[should_panic(expected = "K184: the tails waited for a ping")]
+fn the_tails_of_a_group_that_was_quiet_are_going_again_in_five_seconds() {
+    assert!(slowest_tail_of_a_quiet_group() < seconds(5), "K184: the tails waited for a ping");
 }
 
 #[test]
