@@ -22,7 +22,24 @@ A page that can read a roster only through a home that it does not name counts t
 
 **What nobody can know.** The former home was down at the move and at every later join, and no group that it lists names the new home. All whom the laptop can ask then hold what they would had the phone never moved. The phone has warned each time.
 Such a group still gets the key if its server has another of the user's ([K1116](K1116-a-server-forgets-a-key-that-came-by-a-join.md)).
-A group that is silent for the first try, and then takes the key from a home, also no longer shows the other home to the second.
+A group that was silent for the first try, and then took the key from a home, also no longer showed the other home to the second.
 
 **Tests.** `a_move_that_the_former_home_missed_hides_no_group`, `a_home_that_only_a_roster_names_holds_up_every_replacement`, and its like in `clients/typescript/test/recovery.test.ts`.
-The silent group was since shown on real processes, and is **open**. Its expected failure is `a_home_that_only_a_silent_roster_named_holds_up_the_next_replacement`.
+
+## The silent group
+
+**Fixed** in both libraries. A replacement that cannot read a roster notes that, in the same deposit as the certificate, and names no home in that group.
+A key clears every home but the one that brings it. So while the note stands, a roster with no home is a doubt, which `--all-listed` ends. If every roster still names a home, none was lost, and the note goes.
+
+| Option | Why not |
+|---|---|
+| Any silent group is a lasting doubt | Each outage would ask for `--all-listed`, and a program for 0.5.0 has no such call. |
+| A note for each group | A client asks 16 homes, so one silent server's groups would crowd out the real ones. |
+
+**Cost.** After a silent group, `--all-listed` is also needed if any roster has no home for a harmless reason, as when the key came to it directly. Until then that group is reached directly.
+
+**What stays.** The note needs a home that answers, or else the same profile or client for the next try. A user with no home gets none, and is told that only the profile's groups are covered.
+The story under "What nobody can know" is **open**, for [K1291's reason](K1291-a-join-that-the-home-missed.md#why-it-stays). Its expected failure is `a_move_that_nobody_was_told_of_hides_no_group`.
+
+**Tests.** `a_home_that_only_a_silent_roster_named_holds_up_the_next_replacement`, which was the expected failure. `a_roster_that_took_the_key_unread_…` and its like in `recovery.test.ts` were seen to fail.
+`a_group_that_answers_only_the_announcement_may_have_had_that_key` ended by demanding success after such a roster had lost its home. It now demands the doubt, the stolen key's refusal, and success on the user's word.

@@ -189,6 +189,26 @@ test("a home that only a roster names holds up every replacement", { timeout: 12
   assert.equal(await doubtOf(await client.replacement([])), null);
 });
 
+test("a roster that took the key unread and lost its home leaves a doubt", { timeout: 120_000 }, async (context) => {
+  const doubtOf = async ({ client, groups }: Recovered) => (await client.announceKeys(groups)).home;
+  for (const hasMoved of [true, false]) {
+    const { client, group } = await (hasMoved ? moved : listed)(`unseen-${hasMoved}`);
+    const silence = context.mock.method(Object.getPrototypeOf(group), "laterKey", () =>
+      Promise.reject(new Error("silent")),
+    );
+    const first = await client.replacement([]);
+    silence.mock.restore();
+    assert.match(String(await doubtOf(first)), /silent/);
+    for (const _ of [1, 2])
+      assert.match(String(await doubtOf(await client.replacement([]))), hasMoved ? /may not be whole/ : /^null$/);
+    const last = await (hasMoved ? client.replacementOfAll([]) : client.replacement([]));
+    assert.equal(await doubtOf(last), null);
+    // With every roster read, one that names no home is no sign of another.
+    await last.groups[0]?.write(group.id, { kind: "SetHome", value: null });
+    assert.equal(await doubtOf(await client.replacement([])), null);
+  }
+});
+
 test("a replacement names no home that the user has left on another device", { timeout: 120_000 }, async () => {
   const { client, mover } = await moved("left");
   await mover.tellFormerHomes();

@@ -126,7 +126,7 @@ pub(crate) struct Replacing {
     pub doubt: Option<Error>,
     /// The groups that did not say which key they had.
     pub silent: Vec<(GroupId, Error)>,
-    /// The groups that named the client's home, if the user may have left that on another device.
+    /// The groups that are to name the client's home, if the user may have left that on another device.
     pub named_in: Option<Vec<GroupId>>,
 }
 

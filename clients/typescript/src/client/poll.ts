@@ -24,6 +24,8 @@ export interface Poll {
 /** Asks `groups`, when the key with the number `known` is the latest so far. It takes the phrase. */
 export async function poll(user: User, groups: readonly Group[], known: number): Promise<Poll> {
   const found = { highest: known, homes: new Map<Hash, Key | null>(), silent: new Map<Hash, unknown>() };
+  // A group that shows no row is no sign of a move.
+  const own = user.home?.server ?? null;
   const ask = async (group: Group) => {
     const later = await group.laterKey(user.timeLimitMs);
     found.homes.set(group.id, null);
@@ -32,14 +34,14 @@ export async function poll(user: User, groups: readonly Group[], known: number):
     const key = later ? user.key.replacement(later - 1) : user.key;
     // A copy reads it, so that the application misses no news that comes with the answer.
     const { streams } = await Group.restore({ ...user, key }, group.save()).snapshot();
-    found.homes.set(group.id, streams[0]?.member.profile.home ?? null);
+    found.homes.set(group.id, streams[0] ? streams[0].member.profile.home : own);
   };
   const fail = (id: Hash, error: unknown) => {
     // Only a key that is news counts against a quota.
     if (error instanceof OverQuota) found.homes.set(id, null);
     else if (error instanceof Unreachable && causes(error.errors).some(isWrongHome)) found.homes.set(id, UNSEEN_HOME);
-    else if (!(error instanceof Blocked && (error.block.what === "DeletedGroup" || found.homes.has(id))))
-      found.silent.set(id, error);
+    else if (error instanceof Blocked && found.homes.has(id)) found.homes.set(id, own);
+    else if (!(error instanceof Blocked && error.block.what === "DeletedGroup")) found.silent.set(id, error);
   };
   await each(groups, (group) => ask(group).catch((error: unknown) => fail(group.id, error)));
   return found;

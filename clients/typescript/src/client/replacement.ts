@@ -14,12 +14,14 @@ import {
   deposit,
   groupsOf,
   type Home,
+  isUnreadRoster,
   type Lists,
   noteOf,
   noteOfHome,
   relist,
   type Survey,
   survey,
+  UNREAD_ROSTER,
 } from "./vault.js";
 
 /** What `announceKeys` could not do. A key is replaced everywhere only if it is empty. */
@@ -41,7 +43,7 @@ export interface Replacing {
   readonly doubt: unknown;
   /** The groups that did not say which key they had. */
   readonly silent: ReadonlyMap<Hash, unknown>;
-  /** The groups that named the client's home, if the user may have left that on another device. */
+  /** The groups that are to name the client's home, if the user may have left that on another device. */
   readonly namedIn: readonly Hash[] | null;
 }
 
@@ -68,15 +70,22 @@ export async function nextKey(user: User, given: readonly Group[], isAllListed: 
   const unread = [...new Set(homes.values())].flatMap((server) =>
     server && !homeAt(server) ? [{ server, addresses: [] }] : [],
   );
-  const formerHomes = [...user.formerHomes, ...unread].filter(({ server }) => !isAllListed || homeAt(server)?.held);
+  const formerHomes = [...user.formerHomes, ...unread].filter(
+    (hint) => !isUnreadRoster(hint) && (!isAllListed || homeAt(hint.server)?.held),
+  );
+  // An earlier key may have taken one out already. A roster that still names a home has lost none.
+  const mayBeCleared = !isAllListed && found.hasUnreadRoster && [...homes.values()].includes(null);
+  const mayClear = !isAllListed && silent.size > 0 && (Boolean(user.home) || found.hasUnreadRoster);
+  if (mayBeCleared || mayClear) formerHomes.push(UNREAD_ROSTER);
   const keyring = key.replacement(highest);
   const answering = groups.filter(({ id }) => homes.has(id));
   const refusals = await lodgeKey({ ...user, key: keyring, formerHomes }, found, answering);
   const failures = [...found.homes.map(({ error }) => error), ...silent.values()];
   if (refusals) throw refusals[0] ?? failures[0] ?? new KeyError("NobodyToTell");
-  const atOwn = [...homes].filter(([, home]) => home === user.home?.server).map(([id]) => id);
-  const namedIn = hasMissedAMove(user, found, isAllListed) ? atOwn : null;
-  const doubt = doubtOf(user, found, isAllListed);
+  const mayHaveMoved = mayBeCleared || hasMissedAMove(user, found, isAllListed);
+  const named = [...homes].filter(([id, home]) => home === user.home?.server || !(mayHaveMoved || silent.has(id)));
+  const namedIn = mayHaveMoved || mayClear ? named.map(([id]) => id) : null;
+  const doubt = doubtOf(user, found, isAllListed) ?? (mayBeCleared ? new KeyError("PartialList") : null);
   return { keyring, formerHomes, groups, notes: found.notes, isAllListed, doubt, silent, namedIn };
 }
 
@@ -155,11 +164,14 @@ async function relistAll(
     ({ link, hint, held }) => held || !isAllListed || (link.addresses.length === 0 && hint?.addresses.length),
   );
   const homes = kept.flatMap(({ hint }) => (hint ? [noteOfHome(hint)] : []));
+  homes.push(...user.formerHomes.filter(isUnreadRoster).map(noteOfHome));
   const relistAt = async ({ link, held }: Home) => {
     if (!held) return;
     const isOwn = link.server === user.home?.server;
     const added = isOwn ? [...found.notes, ...groups.map(noteOf)] : [];
-    const notes = [...held.notes, ...added].filter(({ kind }) => !isAllListed || kind !== "Home");
+    const notes = [...held.notes, ...added].filter(
+      (note) => note.kind !== "Home" || !(isAllListed || isUnreadRoster(note.value)),
+    );
     const lists: Lists = {
       ...condensed([...notes, ...homes], link.server),
       gap: !isAllListed && held.vault.gap ? "Unlisted" : null,

@@ -17,6 +17,14 @@ import { Group } from "./group.js";
 import type { Link } from "./link.js";
 import { changeAccount, soleCall } from "./sole-call.js";
 
+/**
+ * Noted among the homes when a key is chosen while a roster is unread. That group takes the key later, and then no longer
+ * names a home that nobody else may know of.
+ */
+export const UNREAD_ROSTER: Hint = { server: "ff".repeat(32), addresses: [] };
+
+export const isUnreadRoster = ({ server }: Hint): boolean => server === UNREAD_ROSTER.server;
+
 /** A vault, with what the phrase makes of it. */
 export interface Held {
   readonly vault: Vault;
@@ -43,6 +51,8 @@ export interface Survey {
   readonly latest: Keyring | null;
   /** Whether the vaults name more homes than are asked. */
   readonly hasMore: boolean;
+  /** Whether they or the client name `UNREAD_ROSTER`, which is not among `homes`. */
+  readonly hasUnreadRoster: boolean;
 }
 
 /** Reads every vault. If it `closes` them, each first gets the user's certificate, after which no earlier key adds to it. */
@@ -64,19 +74,20 @@ export async function survey(user: User, phrase: Phrase, closes: boolean): Promi
     const notes = asked.flatMap(({ held }) => held?.notes ?? []);
     const hints = [...user.formerHomes, ...notes.flatMap((note) => (note.kind === "Home" ? [note.value] : []))];
     const ways: Way[] = hints
-      .filter((hint) => isUnread(hint) || isValidHint(hint))
+      .filter((hint) => !isUnreadRoster(hint) && (isUnread(hint) || isValidHint(hint)))
       .map((hint) => ({ hint, link: user.links.to(hint.server, [hint]) }));
     if (user.home) ways.unshift({ link: user.home, hint: user.homeHint });
     const isNew = (way: Way) =>
       !asked.some((it) => (it.held ? it.link.server === way.link.server : nameOf(it) === nameOf(way)));
     const next = [...new Map(ways.filter(isNew).map((way) => [nameOf(way), way])).values()];
-    if (next.length === 0 || asked.length === LIMITS.vaultHomes) return summed(asked, notes, next.length > 0);
+    if (next.length === 0 || asked.length === LIMITS.vaultHomes)
+      return { ...summed(asked), notes, hasMore: next.length > 0, hasUnreadRoster: hints.some(isUnreadRoster) };
     asked.push(...(await Promise.all(next.slice(0, LIMITS.vaultHomes - asked.length).map(ask))));
   }
 }
 
 /** One home may have been `asked` at several addresses. */
-function summed(asked: readonly Home[], notes: readonly Note[], hasMore: boolean): Survey {
+function summed(asked: readonly Home[]): Pick<Survey, "homes" | "latest"> {
   const homes = new Map<Hash, Home>();
   const worth = ({ held, hint }: Home) => (held ? 2 : Number(!(hint && isUnread(hint))));
   for (const home of asked) {
@@ -86,7 +97,7 @@ function summed(asked: readonly Home[], notes: readonly Note[], hasMore: boolean
   const [latest = null] = asked
     .flatMap(({ held }) => held?.keyring ?? [])
     .sort((a, b) => b.keys.number - a.keys.number);
-  return { homes: [...homes.values()], notes, latest, hasMore };
+  return { homes: [...homes.values()], latest };
 }
 
 /** A roster gives no address. */

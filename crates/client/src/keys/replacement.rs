@@ -6,7 +6,7 @@ use futures::future::join_all;
 use guildhall_protocol::{GroupId, Hint, KeyError, Note, Phrase, PublicKey};
 
 use super::poll::each;
-use super::vaults::{Held, Survey};
+use super::vaults::{Held, Survey, UNREAD_ROSTER};
 use crate::client::Replacing;
 use crate::{Client, Error, Group, Recovered};
 
@@ -48,7 +48,16 @@ impl Client {
         let mut unread = BTreeSet::from_iter(poll.homes.values().flatten().copied());
         unread
             .retain(|it| !is_all_listed && survey.homes.iter().all(|home| home.hint.server != *it));
-        let may_have_moved = !unread.is_empty() || self.has_missed_a_move(&survey, is_all_listed);
+        // An earlier key may have taken one out already. A roster that still names a home has lost none.
+        let may_be_cleared =
+            !is_all_listed && survey.has_unread_roster && poll.homes.values().any(Option::is_none);
+        let may_clear = !is_all_listed
+            && !poll.silent.is_empty()
+            && (own.is_some() || survey.has_unread_roster);
+        let may_have_moved =
+            may_be_cleared || !unread.is_empty() || self.has_missed_a_move(&survey, is_all_listed);
+        former_homes.retain(|it| *it != UNREAD_ROSTER);
+        former_homes.extend((may_be_cleared || may_clear).then_some(UNREAD_ROSTER));
         former_homes
             .retain(|it| !is_all_listed || survey.held().any(|(held, _)| held.server == it.server));
         former_homes
@@ -63,9 +72,12 @@ impl Client {
             let silence = by_home.or(poll.silent.first().map(|(_, error)| error)).cloned();
             return Err(refusal.or(silence).unwrap_or(KeyError::NobodyToTell.into()));
         }
-        let at_own = poll.homes.iter().filter(|(_, home)| **home == own).map(|(id, _)| *id);
-        let named_in = may_have_moved.then(|| at_own.collect());
+        let is_read = |id: &GroupId| poll.silent.iter().all(|(silent, _)| silent != id);
+        let named =
+            poll.homes.iter().filter(|(id, home)| **home == own || !may_have_moved && is_read(id));
+        let named_in = (may_have_moved || may_clear).then(|| named.map(|(id, _)| *id).collect());
         let (doubt, silent) = (self.doubt(&survey, is_all_listed), poll.silent);
+        let doubt = doubt.or(may_be_cleared.then(|| KeyError::PartialList.into()));
         next.replacing().get_or_init(|| Replacing { is_all_listed, doubt, silent, named_in });
         let next = next.with_groups(&all, survey.notes());
         groups.iter().zip(&next.groups).for_each(|(old, new)| old.hand_on(new));
@@ -96,8 +108,8 @@ impl Client {
         kept.any(|it| !known.contains(&it.hint.server))
     }
 
-    /// Whether the client of a [replacement](Self::replacement) names its home in `group`. After a change
-    /// of home on another device, which may be the user's or a thief's, it only keeps it where it was named.
+    /// Whether the client of a [replacement](Self::replacement) names its home in `group`. If another device,
+    /// the user's or a thief's, may have changed their home, it only keeps it where it was named.
     pub fn names_home_in(&self, group: GroupId) -> bool {
         let named_in = self.replacing().get().map(|it| it.named_in.as_ref());
         named_in.is_some_and(|only| only.is_none_or(|it| it.contains(&group)))
@@ -171,6 +183,10 @@ impl Client {
                 all.extend(survey.notes().into_iter().chain(groups.iter().map(Group::note)));
             }
             all.retain(|note| !is_all_listed || !matches!(note, Note::Home(_)));
+            all.retain(|note| !matches!(note, Note::Home(it) if *it == UNREAD_ROSTER));
+            all.extend(
+                self.former_homes().find(|it| **it == UNREAD_ROSTER).cloned().map(Note::Home),
+            );
             let homes = survey.homes.iter().filter(|it| !is_all_listed || it.held.is_ok());
             all.extend(homes.map(|it| Note::Home(it.hint.clone())));
             let gap = held.vault.gap.filter(|_| !is_all_listed);

@@ -5,11 +5,16 @@ use futures::future::join_all;
 use guildhall_protocol::limits::{NOTE_BYTES_MAX, VAULT_HOMES_MAX, VAULT_NOTES_MAX};
 use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{
-    Deposit, Frame, Gap, GroupId, Hint, KeyError, Keyring, Note, Phrase, Problem, Recall,
-    Relisting, Request, Residence, Vault, encode,
+    Deposit, Frame, Gap, GroupId, Hint, KeyError, Keyring, Note, Phrase, Problem, PublicKey,
+    Recall, Relisting, Request, Residence, Vault, encode,
 };
 
 use crate::{Client, Error, Group};
+
+/// Noted among the homes when a key is chosen while a roster is unread. That group takes the key
+/// later, and then no longer names a home that nobody else may know of.
+pub(super) const UNREAD_ROSTER: Hint =
+    Hint { server: PublicKey([0xff; 32]), addresses: Vec::new() };
 
 /// A vault, with what the phrase makes of it.
 pub(super) struct Held {
@@ -29,6 +34,8 @@ pub(super) struct Survey {
     pub homes: Vec<Home>,
     /// Whether the vaults name more homes than are asked.
     pub has_more: bool,
+    /// Whether they or the client name [`UNREAD_ROSTER`], which is not among `homes`.
+    pub has_unread_roster: bool,
 }
 
 impl Survey {
@@ -81,7 +88,9 @@ impl Client {
             let own = self.options().home.iter().chain(self.former_homes()).cloned();
             let (mut next, room) = (Vec::new(), VAULT_HOMES_MAX - survey.homes.len());
             for hint in own.chain(noted) {
-                if survey.lacks(&hint) && !next.contains(&hint) {
+                if hint == UNREAD_ROSTER {
+                    survey.has_unread_roster = true;
+                } else if survey.lacks(&hint) && !next.contains(&hint) {
                     next.push(hint);
                 }
             }
@@ -100,7 +109,7 @@ impl Client {
                         None => homes.push(home),
                     }
                 }
-                return Survey { homes, has_more: !next.is_empty() };
+                return Survey { homes, has_more: !next.is_empty(), ..survey };
             }
             survey.homes.extend(join_all(next.into_iter().take(room).map(&ask)).await);
         }

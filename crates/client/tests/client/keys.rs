@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::{FutureExt, StreamExt, stream};
 use guildhall_client::{Client, Environment, Error, Group, Link, Options, Recovered, Untold, View};
 use guildhall_host::{Lane, Route};
 use guildhall_protocol::limits::VAULT_NOTES_MAX;
@@ -226,6 +227,57 @@ fn the_home_brings_a_certificate_to_a_group_that_could_not_be_reached() {
     });
 }
 
+impl Federation {
+    /// The doubt of a replacement on a new device.
+    async fn doubt_after_recovery(&self, is_all_listed: bool) -> Option<Error> {
+        let keys = eve();
+        let found = Client::recover(keys.phrase().unwrap(), self.environment(), self.at_home());
+        let Recovered { client, groups, .. } = found.await.unwrap();
+        let next = match is_all_listed {
+            true => client.replacement_of_all(&groups).await.unwrap(),
+            false => client.replacement(&groups).await.unwrap(),
+        };
+        let untold = next.client.announce_keys(&next.groups).await;
+        assert_eq!(untold.groups, []);
+        untold.home
+    }
+}
+
+#[test]
+fn a_roster_that_took_the_key_unread_holds_up_replacements_unless_it_has_kept_its_home() {
+    for (has_moved, is_late) in [(true, false), (true, true), (false, false), (false, true)] {
+        run(async {
+            let world = Federation::new(Policy::Full).await;
+            let group = world.victim(eve()).await;
+            if has_moved {
+                let options = Options { home: Some(world.third.clone()), ..Options::default() };
+                let phone = Client::new(eve(), world.environment(), options);
+                phone.register("eve").await.unwrap();
+                phone.invited(&world.link).set_home().await.unwrap();
+            }
+            world.each_replica(&world.first, Node::kill);
+            let next = group.client().replacement(std::slice::from_ref(&group)).await.unwrap();
+            if is_late {
+                start(&world.world, "first", 3).await;
+                sleep(Duration::from_secs(60)).await;
+            }
+            assert_ne!(next.client.announce_keys(&next.groups).await, Untold::default());
+            if !is_late {
+                start(&world.world, "first", 3).await;
+            }
+            sleep(Duration::from_secs(600)).await;
+            for _ in 0..2 {
+                let doubt = has_moved.then(|| KeyError::PartialList.into());
+                assert_eq!(world.doubt_after_recovery(false).await, doubt, "K1113, {is_late}");
+            }
+            assert_eq!(world.doubt_after_recovery(has_moved).await, None);
+            // With every roster read, one that names no home is no sign of another.
+            world.under(eve().replacement(3).unwrap()).set_home().await.unwrap();
+            assert_eq!(world.doubt_after_recovery(false).await, None);
+        });
+    }
+}
+
 #[test]
 fn a_rescue_begins_with_the_keys_that_homes_have() {
     run(async {
@@ -285,6 +337,67 @@ fn a_rescue_brings_back_no_key_whose_replacement_only_the_lost_server_knew() {
         let stolen =
             world.under(eve()).client().group(group.id(), std::slice::from_ref(&world.second));
         assert!(stolen.snapshot().await.is_err(), "K432: the old key is back");
+    });
+}
+
+#[test]
+#[should_panic(expected = "K432: the source had the key, and was not asked")]
+fn a_rescue_begins_with_a_key_whose_home_is_its_living_source() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let options = Options { home: Some(world.first.clone()), ..Options::default() };
+        let client = Client::new(eve(), world.environment(), options);
+        client.register("eve").await.unwrap();
+        let group = client.join(&world.link, &View::default()).await.unwrap().group().clone();
+        client.deposit("eve", std::slice::from_ref(&group)).await.unwrap();
+        world.member(true).await;
+        world.owner.set_standby(Some(&world.second)).await.unwrap();
+        sleep(Duration::from_secs(30)).await;
+        for source in &world.first.addresses {
+            world.second.addresses.iter().for_each(|standby| world.world.cut(source, standby));
+        }
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(replace(&group).await.1, Untold::default());
+        // By then the copy has stopped following, and the rescue waits for the witness.
+        let heal = sleep(Duration::from_secs(8)).map(|()| world.world.heal());
+        tokio::join!(world.owner.rescue(Some(&world.second)), heal).0.unwrap();
+        world.each_replica(&world.first, Node::kill);
+        let stolen =
+            world.under(eve()).client().group(group.id(), std::slice::from_ref(&world.second));
+        assert!(
+            stolen.snapshot().await.is_err(),
+            "K432: the source had the key, and was not asked"
+        );
+    });
+}
+
+#[test]
+#[should_panic(expected = "K432: the key after the first 1,024 is back")]
+fn a_rescue_begins_with_every_key_of_over_a_thousand_that_are_news() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let (id, environment) = (world.owner.id(), world.environment());
+        let view = View { tail: None, ..View::default() };
+        let join = async |seed: u128| {
+            let keys = Keyring::generate(seed.to_le_bytes());
+            let client = Client::new(keys, environment.clone(), world.at_home());
+            client.register(&seed.to_string()).await.unwrap();
+            client.join(&world.link, &view).await.unwrap();
+            client
+        };
+        let members: Vec<_> = stream::iter(0..1025).map(join).buffered(32).collect().await;
+        world.owner.set_standby(Some(&world.second)).await.unwrap();
+        sleep(Duration::from_secs(30)).await;
+        world.each_replica(&world.first, Node::kill);
+        for member in &members {
+            let next = member.with_keys(member.keyring().replacement(0).unwrap());
+            next.deposit("", &[next.group(id, &[])]).await.unwrap();
+        }
+        world.owner.rescue(Some(&world.second)).await.unwrap();
+        world.each_replica(&world.home, Node::kill);
+        let last = members.iter().max_by_key(|it| it.user()).unwrap().keyring().clone();
+        let stolen = world.under(last).client().group(id, std::slice::from_ref(&world.second));
+        assert!(stolen.snapshot().await.is_err(), "K432: the key after the first 1,024 is back");
     });
 }
 
@@ -444,7 +557,12 @@ fn a_group_that_answers_only_the_announcement_may_have_had_that_key() {
         sleep(HOUR / 60).await;
         let untold = next.client.announce_keys(&next.groups).await;
         assert!(untold.home.is_some(), "K1121: the stolen key passes for a new one");
-        assert_eq!(replace(&next.groups[0]).await.1, Untold::default());
+        // The roster lost its home unread, so that may have been another.
+        let (group, untold) = replace(&next.groups[0]).await;
+        assert_eq!(untold, Untold { home: Some(KeyError::PartialList.into()), groups: Vec::new() });
+        assert_eq!(next.groups[0].snapshot().await.err(), wrong_key(2));
+        let last = group.client().replacement_of_all(std::slice::from_ref(&group)).await.unwrap();
+        assert_eq!(last.client.announce_keys(&last.groups).await, Untold::default());
     });
 }
 

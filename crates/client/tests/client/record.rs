@@ -3,7 +3,7 @@
 use futures::future::try_join_all;
 use guildhall_client::{Error, FileStore, OUTBOX_ITEMS_MAX, Status, View};
 use guildhall_protocol::{
-    Content, Frame, Keyring, NO_TURN, Policy, Problem, Quota, Refusal, Request, StreamId,
+    Content, Frame, Keyring, NO_TURN, Operation, Policy, Problem, Quota, Refusal, Request, StreamId,
 };
 use guildhall_testhost::{Node, run};
 use tokio::time::{sleep, timeout};
@@ -59,6 +59,29 @@ fn a_leave_with_no_answer_cannot_land_after_a_later_join() {
             assert!(group.snapshot().await.unwrap().stream(stream).is_some());
         });
     }
+}
+
+#[test]
+#[should_panic(expected = "K782: a late join has undone a leave")]
+fn a_join_with_no_answer_cannot_land_after_a_later_leave() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let user = world.homeless();
+        let group = user.client.invited(&world.link);
+        assert_eq!(group.snapshot().await.err(), Some(Error::NotMember));
+        user.net.hold(&world.first, <_>::default(), Vec::new());
+        assert!(timeout(HOUR / 3600, group.join(&world.link, &View::default())).await.is_err());
+        user.net.release(&world.first);
+        let joins = |request: &Request| match &request.ask()?.value.operation {
+            Operation::Open(open) => open.joins.first().cloned(),
+            _ => None,
+        };
+        let late = user.net.sent_to(&world.first).iter().find_map(joins).unwrap();
+        let is_out = matches!(group.leave(world.stream).await, Ok(_) | Err(Error::NotMember));
+        world.owner.submit(vec![late]).await.unwrap();
+        let is_in = group.snapshot().await.is_ok();
+        assert!(!(is_out && is_in), "K782: a late join has undone a leave");
+    });
 }
 
 #[test]

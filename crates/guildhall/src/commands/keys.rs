@@ -248,7 +248,7 @@ async fn replace(account: &mut Account, all_listed: bool) -> Outcome<String> {
     }
     let count = groups.len();
     let names_home = groups.iter().all(|group| client.names_home_in(group.id()));
-    if has_home && !names_home {
+    if has_home && !names_home && doubt.is_none() && untold.groups.is_empty() {
         account.output.warn("another device has changed your home, so some of your groups may now name none; say which it is: guildhall home change SERVER");
     }
     // `key sync` could not find a group that was listed only just now.

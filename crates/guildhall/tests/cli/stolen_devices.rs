@@ -309,6 +309,18 @@ fn a_move_that_the_former_home_missed_hides_no_group() {
 }
 
 #[test]
+#[should_panic(expected = "K1113: the stolen phone still writes")]
+fn a_move_that_nobody_was_told_of_hides_no_group() {
+    let mut bob = Bob::new();
+    let (phone, next) = (bob.laptop.copied(&bob.world, "phone"), bob.world.server("den", 1));
+    stop_all(&mut bob.home, Signal::TERM);
+    phone.ok(&format!("--timeout 5s home change {}", next.hint));
+    phone.ok(&format!("join {}", bob.link));
+    start(&mut bob.home);
+    assert!(!bob.is_misled(&bob.laptop, &phone), "K1113: the stolen phone still writes");
+}
+
+#[test]
 #[should_panic(expected = "K1115: the old key is back")]
 fn a_loss_at_a_home_that_is_the_authority_brings_no_key_back() {
     let world = World::new();
@@ -512,7 +524,6 @@ fn a_group_that_the_user_has_left_is_no_sign_of_another_devices_move() {
 }
 
 #[test]
-#[should_panic(expected = "K1113: the second try has no doubt")]
 fn a_home_that_only_a_silent_roster_named_holds_up_the_next_replacement() {
     let mut bob = Bob::new();
     bob.laptop.ok(&format!("join {}", bob.link));
