@@ -100,13 +100,13 @@ class Order {
   }
 
   /** With no `attempt` it begins nothing, and gives the number to name. With one it throws, at the latest when the tenure ends. */
-  async ask(attempt: bigint | null, signal: AbortSignal): Promise<bigint> {
+  async ask(attempt: bigint | null, signal: AbortSignal, troubled = () => {}): Promise<bigint> {
     const [{ directory, requester }, { order, target }] = [this.parts, this];
     const operation = (): Operation => {
       if (directory.tenure >= this.tenure) throw new Refused("StaleChain");
       return { kind: "HandOff", order, target, attempt };
     };
-    const { value, hangUp } = await requester.ask(operation, verifyOrdered, { signal, kind: "Direct" });
+    const { value, hangUp } = await requester.ask(operation, verifyOrdered, { signal, kind: "Direct", troubled });
     hangUp();
     const { verdict } = value.answer;
     if (verdict.kind === "Handoff") throw new HandoffFailed(verdict.value);
@@ -150,18 +150,38 @@ class Order {
     );
   }
 
-  /** The copy may take any time, so the question is repeated while the source answers a smaller one. */
-  private async outcomeOf(attempt: bigint, signal: AbortSignal): Promise<never> {
-    for (;;) {
-      try {
-        await this.ask(attempt, signal).catch((error: unknown) => {
-          if (error instanceof Unreachable) return this.ask(null, signal);
-          throw error;
-        });
-      } catch (error) {
-        throw isVerdict(error) || error instanceof Forked ? error : new HandoffUnknown(error);
-      }
+  private async outcomeOf(attempt: bigint, signal: AbortSignal): Promise<unknown> {
+    try {
+      return await race((signal) => [this.keepAsking(attempt, signal)], Infinity, signal);
+    } catch (error) {
+      throw isVerdict(error) || error instanceof Forked ? error : new HandoffUnknown(error);
     }
+  }
+
+  /**
+   * The copy may take any time, so the question is repeated while the source answers a smaller one. That is asked at the
+   * first trouble, so that its time limit counts from then.
+   */
+  private keepAsking(attempt: bigint, signal: AbortSignal): Promise<never> {
+    let smaller: Promise<unknown> | null = null;
+    const probe = () => {
+      smaller ??= this.ask(null, signal).finally(() => {
+        smaller = null;
+      });
+      return smaller;
+    };
+    return new Promise((_, reject) => {
+      // The verdict that counts is the one on the attempt.
+      const troubled = () => void probe().catch((error: unknown) => isVerdict(error) || reject(error));
+      const repeat = async () => {
+        for (;;)
+          await this.ask(attempt, signal, troubled).catch((error: unknown) => {
+            if (error instanceof Unreachable) return probe();
+            throw error;
+          });
+      };
+      repeat().catch(reject);
+    });
   }
 }
 
