@@ -2,7 +2,7 @@
 
 import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { appendFileSync, mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { connect, createServer, type Server, type Socket } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -90,6 +90,15 @@ export function startServers(program = findProgram()) {
       url,
       start,
       kill: () => kill(running),
+      /** Starts its one front, which `kill` spares, and gives its address. */
+      async front(): Promise<string> {
+        const [address, operator] = [`127.0.0.1:${await reservePort()}`, `127.0.0.1:${await reservePort()}`];
+        const keys = Object.entries({ address, listen: address, operator, source_ip: ip });
+        appendFileSync(config[1], ["[[front]]\n", ...keys.map(([key, value]) => `${key} = "${value}"\n`)].join(""));
+        children.push(spawn(program, ["serve", ...config, "--front", "0"], { stdio: "ignore" }));
+        while (!(await fetch(`http://${operator}/health`).catch(() => null))?.ok) await setTimeout(50);
+        return address;
+      },
       /** Whether a replica has a group in that phase of a handoff. */
       async isIn(phase: string): Promise<boolean> {
         const statuses = await Promise.all((await askAll("status")).map((answer) => answer?.text().catch(() => "")));

@@ -5,7 +5,6 @@ import { describe, type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Client, Keyring, Phrase, parseHint, SecretKey, WebTransport } from "../src/index.js";
 import { PinnedTransport } from "../src/net/pinned.js";
-import { knownBug } from "./known.js";
 import { textsIn } from "./resident.js";
 import { shut, startServers } from "./servers.js";
 
@@ -111,21 +110,17 @@ describe("each on servers of its own", { concurrency: 3 }, () => {
     await assertWhole();
   });
 
-  knownBug("K541: it took twice the time limit")(
-    "an owner gives up on a dead source in time",
-    LIMIT,
-    async (context) => {
-      const [{ owner, group, transport, source, to, released }, timeLimitMs] = [await scene(context), 10_000];
-      const hasty = new Client({ key: owner.keyring, transport, timeLimitMs }).restore(group.save());
-      const [, diedAt] = await Promise.all([
-        assert.rejects(hasty.moveTo(to), /HandoffUnknown|PartlyDone/),
-        released()
-          .then(source.kill)
-          .then(() => performance.now()),
-      ]);
-      assert.ok(performance.now() - diedAt < 1.1 * timeLimitMs, "K541: it took twice the time limit");
-    },
-  );
+  test("an owner gives up on a dead source in time", LIMIT, async (context) => {
+    const [{ owner, group, transport, source, to, released }, timeLimitMs] = [await scene(context), 10_000];
+    const hasty = new Client({ key: owner.keyring, transport, timeLimitMs }).restore(group.save());
+    const [, diedAt] = await Promise.all([
+      assert.rejects(hasty.moveTo(to), /HandoffUnknown|PartlyDone/),
+      released()
+        .then(source.kill)
+        .then(() => performance.now()),
+    ]);
+    assert.ok(performance.now() - diedAt < 1.1 * timeLimitMs, "K541: it took twice the time limit");
+  });
 
   test("a member carries the end of a handoff whose owner has given up", LIMIT, async (context) => {
     const { group, source, to, released, assertWhole } = await scene(context);
@@ -248,4 +243,20 @@ test("a standby that has yet to get its first call is not whole, and no error", 
   });
   await group.setStandby(to);
   assert.equal((await group.standby())?.lagS, null);
+});
+
+test("a dead server's front hides no rescue that its user hears of before it serves", LIMIT, async (context) => {
+  const { group, transport, source, from, to } = await scene(context);
+  await group.setStandby(to);
+  while ((await group.standby())?.lagS === null) await sleep(100);
+  const bot = new Client({ key: new SecretKey(), transport, home: { ...from, addresses: [await source.front()] } });
+  await bot.register("bot");
+  const { group: own, session } = await bot.join(await group.invite());
+  session.close();
+  // The standby must have the join.
+  await sleep(2000);
+  while (((await group.standby())?.lagS ?? 2) > 1) await group.sendText(group.id, "fresh");
+  await source.kill();
+  await Promise.all([group.rescue(to), own.snapshot().catch(() => {})]);
+  await own.sendText(own.id, "found");
 });

@@ -61,6 +61,8 @@ export class Route {
   /** A request has no way but direct, and is not getting through. */
   isStuck = false;
   private isConnected = false;
+  /** The group has left an authority that failed a probe, and the home has not answered since. */
+  private hasOutrunHome = false;
 
   get all(): Request[] {
     return [...this.requests.values()];
@@ -70,6 +72,7 @@ export class Route {
     [request.way, request.state, request.at, request.isLost] = [way, "Open", step.now, false];
     [request.heldAt, request.silentAt, request.leaveAt, this.failures] = [Infinity, Infinity, Infinity, 0];
     if (way === "Home") [this.probes, this.vouched.count] = [{ failed: 0, silentDue: 0, heldDue: 0 }, 0];
+    this.hasOutrunHome &&= way !== "Home";
     if (!this.all.some(({ isLost }) => isLost)) this.restartSearch(step);
   }
 
@@ -90,6 +93,8 @@ export class Route {
       request.isHomeUnwell = true;
       // Such a home finds no other authority either, so the search goes on.
       request.isLost ||= this.probes.failed > 0;
+      // It may have died with the former authority, so it is worth no more than a silent one.
+      if (this.hasOutrunHome) this.probes.heldDue = Math.min(this.probes.heldDue, this.probes.silentDue);
     }
     let rest = failure === "Behind" || failure === "CutOff" || failure === "Declined" ? REST : null;
     if (failure === "Lied") rest = LONG_REST;
@@ -111,6 +116,7 @@ export class Route {
       else if (request.isLost && request.silentAt === Infinity) [request.state, request.at] = ["Due", step.now];
       request.isLost = false;
     }
+    this.hasOutrunHome ||= this.isLocated && this.probes.failed > 0;
     // What the home itself has said is no reason to doubt it sooner.
     if (this.errand === "Search") this.probes = { failed: 0, silentDue: 0, heldDue: 0 };
     [this.isLocated, this.failures] = [isLocated, 0];

@@ -77,6 +77,8 @@ pub(super) struct Route {
     pub probes: u32,
     /// The earliest next probe for a silent home, and for one that says to wait.
     pub probe_due: (Ms, Ms),
+    /// The group has left an authority that failed a probe, and the home has not answered since.
+    has_outrun_home: bool,
     /// Signatures fetched for the home, and the earliest next.
     pub vouched: (u32, Ms),
     pub wants_check: bool,
@@ -96,6 +98,7 @@ impl Route {
         self.failures = 0;
         if way == Way::Home {
             (self.probes, self.probe_due, self.vouched.0) = (0, (0, 0), 0);
+            self.has_outrun_home = false;
         }
         if !self.requests.values().any(|request| request.is_lost) {
             self.restart_search(step);
@@ -131,6 +134,10 @@ impl Route {
             request.is_home_unwell = true;
             // Such a home finds no other authority either, so the search goes on.
             request.is_lost |= self.probes > 0;
+            // It may have died with the former authority, so it is worth no more than a silent one.
+            if self.has_outrun_home {
+                self.probe_due.1 = self.probe_due.1.min(self.probe_due.0);
+            }
         }
         let mut rest = match failure {
             Failure::Behind | Failure::CutOff | Failure::Declined => Some(REST),
@@ -167,6 +174,7 @@ impl Route {
                 request.state = State::Due(step.now);
             }
         }
+        self.has_outrun_home |= self.is_located && self.probes > 0;
         if is_found {
             (self.probes, self.probe_due) = (0, (0, 0));
         }

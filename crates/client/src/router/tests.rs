@@ -335,6 +335,20 @@ fn a_home_with_no_quorum(it: &mut Model) {
     assert!(matches!(it.sends(Way::Direct)[..], [1500..2200]));
 }
 
+fn a_dead_servers_front_and_a_successor_that_serves_late(it: &mut Model) {
+    (it.home, it.authority) = (Does::Fail(Failure::Unavailable), DEAD);
+    it.write(1);
+    it.run(20_000);
+    assert_eq!(times!(it, Decision::Probe { .. }).len(), 1);
+    it.authority = Does::Wait;
+    it.write(1);
+    it.tell(1, Event::Moved { is_located: true });
+    it.run(5000);
+    it.authority = Does::Answer;
+    it.run(15_000);
+    assert_eq!((it.sends(Way::Direct).len(), times!(it, Decision::Fail { .. }).len()), (1, 1));
+}
+
 fn a_home_that_is_cut_off(it: &mut Model) {
     let (request, _) = (it.follow(1), it.follow(2));
     it.home = Does::Wait;
@@ -430,6 +444,7 @@ fn each_story_holds_for_any_chances_and_the_vectors_are_up_to_date() {
         a_home_that_breaks_its_silence_during_a_probe,
         a_home_that_holds_an_order,
         a_home_with_no_quorum,
+        a_dead_servers_front_and_a_successor_that_serves_late,
         a_home_that_is_cut_off,
         a_home_that_lies,
         nobody_takes_calls,

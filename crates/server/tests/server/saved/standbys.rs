@@ -692,3 +692,26 @@ fn a_dead_servers_front_hides_no_rescue_from_its_users() {
         bot.group.send_text(scene.stream, "found").await.unwrap();
     });
 }
+
+#[test]
+fn nor_does_it_hide_one_that_they_hear_of_before_it_serves() {
+    run(async {
+        let mut it = Guarded::new().await;
+        it.scene.link = it.scene.owner.invite(&[it.scene.stream], HOUR, None).await.unwrap();
+        let scene = &it.scene;
+        let fronts = Fronts::new(scene, &scene.first, 1).await;
+        let bot = fronts.resident(scene).await;
+        scene.world.heal();
+        scene.join(&bot).await;
+        sleep(seconds(2)).await;
+        scene.first.crash_all();
+        let rescued = async {
+            scene.owner.rescue(None).await.unwrap();
+            sleep(seconds(10)).await;
+        };
+        tokio::select! {
+            () = async { while bot.group.send_text(scene.stream, "found").await.is_err() {} } => {}
+            () = rescued => panic!("no write has landed 10 s after the rescue"),
+        }
+    });
+}
