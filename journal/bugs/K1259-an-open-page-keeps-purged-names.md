@@ -1,11 +1,22 @@
 # K1259: an open page kept purged names
 
-**Fixed for members, and open for offers.** Found by the tester of the homes, a model.
+**Fixed in the page. A library's session is still not told.** Found by the tester of the homes, a model.
 
 **Cause.** After a purge the page asked for names again only if it knew of a former member. A light tail skips the ban, so it knew of none.
 
 **Fix.** It also asks for each name on screen that the roster's last edit may have outdated.
 
-**Open.** An offer that has died with its maker's right stays on screen until the next snapshot, with the circle's name even if that was purged. The authority sends no `Offers` frame for either. No fix was tried. The expected failure is in `known/purges.rs`.
-
 **Test.** `a name goes that is purged after its member was banned` in the page's `names.test.ts`.
+
+## Offers
+
+An offer that had died with its maker's right stayed on screen until the next snapshot, with the circle's name even if that was purged.
+
+**Cause.** The page took its list for current until an `Offers` frame came. The protocol sends none for a lapse, or for a change of name, which is no news for someone outside.
+
+**Fix.** While it shows an offer, the page reads the list again every 30 s. That is its cost too.
+
+**Test.** `an offer on an open page loses its circle's purged name`, in `names.test.ts`, seen to fail first.
+
+**Open.** An application that keeps the list must do the same. A frame from the authority was not built: each purge or demotion would walk up to 65,536 offers while the log is applied, at any member's wish.
+The expected failure is `an_open_session_hears_that_the_name_in_its_offer_is_purged`, in `known/purges.rs`.

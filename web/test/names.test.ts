@@ -101,3 +101,12 @@ test("a member who opens an invite again is asked for no name, and can change th
   await sees(page, ".message .who", "Robin");
   await sees(page, "#me", "Robin");
 });
+
+test("an offer on an open page loses its circle's purged name", async (context) => {
+  const page = await member(context, "Offering");
+  await cluster.owner("circle", "create", "Offering", "Slur");
+  await cluster.owner("add", "Offering/Slur", "Wren");
+  await sees(page, "#offers", "Slur");
+  await cluster.owner("purge", "Offering/Slur", "0");
+  await page.locator("#offers li", { hasText: "Slur" }).waitFor({ state: "detached" });
+});
