@@ -137,3 +137,5 @@ So within 40 s a tail is current, or has said that it is not live. A home that a
 **No design brings it to zero.** Idle and muted are the same bytes until the authority's next word. The pushed MAC would give about 15 s, and was not built.
 
 **Tests.** `a_home_cannot_make_a_busy_stream_look_idle_for_long`, which was the expected failure, allows 43 s for delivery where it allowed 50. It replaces the test of 131 s. TypeScript's is in `verdicts.test.ts`.
+
+The remaining 40 s have the expected failure `a_muted_tail_is_noticed_about_as_soon_as_a_frozen_one`, in `whole/stated_limits.rs`. It allows 20 s, which the pushed MAC would meet.

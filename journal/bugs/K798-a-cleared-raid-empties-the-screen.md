@@ -11,3 +11,6 @@
 **Costs.** Such a join makes up to four more requests, for a screen of 50. After a larger raid the screen is still empty, and the older messages must be paged.
 
 **Tests.** `a_first_screen_reads_on_past_a_cleared_raid`, and its twin in `lost-stays.test.ts`.
+
+**Open beyond 800.** A join waits for its first screen, and must fetch every withheld header on the way back. Without a bound, one large raid would stall every later join, and a higher bound only moves the fault. So neither was built.
+The cure is a proven skip over purged ranges, which changes the wire. The expected failures are `a_first_screen_reads_on_past_a_large_cleared_raid`, in `known/purges.rs`, and its twin in `lost-stays.test.ts`.

@@ -1,6 +1,6 @@
 # K904: `key sync` undoes a change of home
 
-**Fixed.** Found by the tester of members' commands, a model. After any replacement of the key, `key sync` or `key replace` on a second device silently names its former home in every group again.
+**Fixed, except in the page.** Found by the tester of members' commands, a model. After any replacement of the key, `key sync` or `key replace` on a second device silently names its former home in every group again.
 
 **Cause.** A new key clears the home, so `announce_keys` names the device's own whenever the roster has another. Both libraries do.
 
@@ -18,3 +18,6 @@ A device that was restored after the change was given its home with the phrase, 
 A page can call no other home, so it cannot tell which is the later, and may reach its groups only through its own. It still names that, and its replacement is in doubt. After `home clear` on another device no other home exists, and the command names its own and says so.
 
 The tests are `a_replacement_on_another_device_names_no_home_that_the_user_has_left`, and its like in `clients/typescript/test/recovery.test.ts`.
+
+**The page stays open.** Naming no home there was weighed again, and not built. A page has no `home change`, so a user whose thief had changed their home would be left without one, and shut out of any group whose authority serves no browsers.
+The fix is to ask the user, which takes a new dialog and a new option of the library. The expected failure is `nor does a page's, which can call no other home`, in `recovery.test.ts`.

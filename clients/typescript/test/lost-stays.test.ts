@@ -6,6 +6,7 @@ import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { Trail } from "../src/client/trail.js";
 import { Client, type Group, SecretKey, type Session, type TailMode, textOf } from "../src/index.js";
+import { knownBug } from "./known.js";
 import { pinned as transport } from "./resident.js";
 import { cluster } from "./running.js";
 import { vectors } from "./vectors.js";
@@ -191,4 +192,17 @@ test("a first screen reads on past a cleared raid", { timeout: 90_000 }, async (
   await cluster.owner("send", "Raided", "sorry");
   await newcomer.join(link);
   assert.deepEqual(await newcomer.read("sorry"), ["sorry", "welcome"]);
+});
+
+knownBug("K798: the first screen lacks")("a first screen reads on past a large raid", { timeout: 90_000 }, async () => {
+  const link = await cluster.found("Flooded", "full");
+  const [raider, newcomer] = [new App("Full", false), new App("Messages", false)];
+  await cluster.owner("send", "Flooded", "welcome");
+  await raider.join(link);
+  raider.close();
+  const spam = await Promise.all(Array.from({ length: 900 }, () => raider.group.sendText(raider.group.id, "spam")));
+  await cluster.owner("purge", "Flooded", `${spam[0]?.position}-${spam.at(-1)?.position}`);
+  await cluster.owner("send", "Flooded", "sorry");
+  await newcomer.join(link);
+  assert.ok((await newcomer.read("sorry")).includes("welcome"), "K798: the first screen lacks the older message");
 });

@@ -12,6 +12,7 @@ import {
   SecretKey,
   type Transport,
 } from "../src/index.js";
+import { knownBug } from "./known.js";
 import { pinned as transport } from "./resident.js";
 import { cluster } from "./running.js";
 
@@ -216,6 +217,24 @@ test("a replacement names no home that the user has left on another device", { t
   assert.deepEqual(await next.client.announceKeys(next.groups), { home: null, groups: new Map() });
   assert.equal((await next.groups[0]?.snapshot())?.streams[0]?.member.profile.home, null);
 });
+
+knownBug("K904: the former home is named again")(
+  "nor does a page's, which can call no other home",
+  { timeout: 120_000 },
+  async () => {
+    const { key, home, group, mover } = await moved("page");
+    await mover.tellFormerHomes();
+    // A vault's note of a home has no address for browsers, and an authority's card has.
+    const confined: Transport = {
+      addresses: (server) => (server.server === home.server || server.web ? transport.addresses(server) : []),
+      call: (call) => transport.call(call),
+    };
+    const next = await new Client({ key, transport: confined, home }).replacement([group]);
+    assert.deepEqual((await next.client.announceKeys(next.groups)).groups, new Map());
+    const { member } = (await next.groups[0]?.snapshot())?.streams[0] ?? assert.fail();
+    assert.notEqual(member.profile.home, home.server, "K904: the former home is named again");
+  },
+);
 
 // Last, since it restores a server that is a home in others.
 test("a device puts back the recovery key and the later key that a loss has undone", { timeout: 240_000 }, async () => {

@@ -44,6 +44,14 @@ fn a_home_cannot_make_a_busy_stream_look_idle_for_long() {
     assert_eq!(run(heard_past_a_muting_home(seconds(43))), ["news"]);
 }
 
+/// An honest home may lag by 10 s, and a frozen replica is noticed in about as long.
+#[test]
+#[should_panic(expected = "K66: the tail still looks idle")]
+fn a_muted_tail_is_noticed_about_as_soon_as_a_frozen_one() {
+    let heard = run(heard_past_a_muting_home(seconds(20)));
+    assert_eq!(heard, ["news"], "K66: the tail still looks idle");
+}
+
 #[test]
 fn a_history_that_is_merely_shorter_leaves_evidence() {
     for is_read in [false, true] {
