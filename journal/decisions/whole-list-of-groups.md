@@ -17,7 +17,7 @@ No machine can close the doubt, so the user does: `--all-listed`, or a box on th
 **The holes that were left had one cause:** having heard nothing passed for knowing. So a key is lodged before a device gets it (K1112), a vault is whole only if somebody knows that it is the first (K1118, K1210, K1211), and the rosters are a second witness of the user's homes (K1113).
 Behind the list, a server brings a certificate to all its groups (K1116). Each of those bugs' files has the options.
 
-**What it does not cover.** A group that no home was ever told of: one joined by a device with no home, or that has not reached its home since (K1291). A profile that made its key and never had a home still succeeds, and says that it covers its own groups.
+**What it does not cover.** A group that no home was ever told of: one joined by a device that never had a home, or that has not reached its home since (K1291). A profile that made its key and never had a home still succeeds, and says that it covers its own groups.
 Failing there was weighed, and would fail every replacement of a user with one device and no home. A page cannot call a former home, since a note has no web address, so it asks for the user's word.
 
 **Costs.** A replacement makes six calls to each home where it made two. A change of home makes one more to each former home, and each visit of the page one to the home. A vault counts 80 bytes more.

@@ -152,6 +152,17 @@ test("the user's word drops no home that the transport cannot call", { timeout: 
   assert.notEqual((await second.client.announceKeys(second.groups)).home, null);
 });
 
+test("a client that does without a home lists its groups at its last", { timeout: 120_000 }, async () => {
+  const { key, home, client } = await listed("cleared");
+  const phone = new Client({ key, transport, formerHomes: [home] });
+  const group = await phone.found(parseHint(cluster.ember), "Homeless");
+  await phone.deposit("", [group]);
+  const { groups, handle } = await Client.recover(key.phrase ?? assert.fail(), { transport, home });
+  assert.deepEqual([handle, groups.some(({ id }) => id === group.id)], ["cleared", true]);
+  await client.unregister("cleared");
+  await phone.deposit("", [group]);
+});
+
 test("an account that is opened again is not taken for whole", { timeout: 120_000 }, async () => {
   const { key, home, client } = await listed("reopened");
   await client.unregister("reopened");

@@ -115,10 +115,14 @@ impl Account {
         self.keys().ok().and_then(|keys| keys.prompt()).inspect(|line| self.output.note(line));
     }
 
-    /// Every group whose file can be read. They are not [opened](Self::open), and so not saved again.
+    /// Every saved group, by its id alone if its file cannot be read. They are not [opened](Self::open),
+    /// and so not saved again.
     pub fn saved_groups(&self, client: &Client) -> Outcome<Vec<Group>> {
-        let saved = self.groups()?.into_iter().filter_map(|(id, _)| self.store.group(id).ok()?);
-        Ok(saved.map(|saved| client.restore(saved.state)).collect())
+        let group = |(id, _)| match self.store.group(id) {
+            Ok(saved) => saved.map(|saved| client.restore(saved.state)),
+            Err(_) => Some(client.group(id, &[])),
+        };
+        Ok(self.groups()?.into_iter().filter_map(group).collect())
     }
 
     /// Adds what `group` has verified to its file, if it has one or `is_wanted`.

@@ -21,7 +21,7 @@ import { announce, nextKey, type Replacing, type Untold } from "./replacement.js
 import type { Session, View } from "./session.js";
 import { changeAccount } from "./sole-call.js";
 import type { Store } from "./store.js";
-import { deposit, depositAt, groupsOf, noteOf, noteOfHome, survey, unregister } from "./vault.js";
+import { deposit, depositAt, depositAtLastHome, groupsOf, noteOf, noteOfHome, survey, unregister } from "./vault.js";
 
 export interface Options {
   /** One `SecretKey` is a user with no recovery key. */
@@ -170,9 +170,11 @@ export class Client {
 
   /**
    * Has the home keep the user's certificate, their `handle`, their `formerHomes` and the way to `groups`, for `recover`.
-   * Call it after registering and joining. It only adds. Without a home or a recovery key it does nothing.
+   * Call it after registering and joining. It only adds. Without a home, the last former one keeps `groups`, since a
+   * replacement on another device goes by its list. Without either, or a recovery key, it does nothing.
    */
   deposit(handle: string, groups: readonly Group[]): Promise<void> {
+    if (!this.user.home) return depositAtLastHome(this.user, groups);
     // A loss may take a later key from any of them, and this home may not have had the replacement.
     const named = this.keyring.credential ? groups.map(({ id }) => id) : [];
     return deposit(this.user, [{ kind: "Handle", value: handle }, ...groups.map(noteOf)], named);

@@ -130,6 +130,16 @@ export async function deposit(user: User, notes: readonly Note[], named: readonl
   if (user.home) await depositAt(user, user.home, [...user.formerHomes.map(noteOfHome), ...notes], named);
 }
 
+/** None of `groups` is named, so it does not learn which they are. */
+export async function depositAtLastHome(user: User, groups: readonly Group[]): Promise<void> {
+  const last = user.formerHomes.findLast((hint) => !isUnread(hint));
+  if (!last || groups.length === 0) return;
+  await depositAt(user, user.links.to(last.server, [last]), groups.map(noteOf), []).catch((error: unknown) => {
+    // A home that has no account leaves a replacement in doubt by itself.
+    if (!isDeclined(error, "NotRegistered")) throw error;
+  });
+}
+
 export function depositAt(user: User, home: Link, notes: readonly Note[], named: readonly Hash[]): Promise<void> {
   const gap = user.mayLackGroups ? "Unlisted" : user.isFirstHome ? null : "Unknown";
   return change(user, home, { notes, named, gap }, (vault) => ({

@@ -54,11 +54,26 @@ impl Client {
 
     /// Has the home keep the user's certificate, their `handle`, their [former homes](Options::former_homes)
     /// and the way to `groups`, for [`Self::recover`]. Call it after registering, joining and founding.
-    /// It only adds. Without a home or a recovery key it does nothing.
+    /// It only adds. Without a home, the last former one keeps `groups`, since a replacement on another
+    /// device goes by its list. Without either, or a recovery key, it does nothing.
     pub async fn deposit(&self, handle: &str, groups: &[Group]) -> Result<(), Error> {
+        if self.options().home.is_none() {
+            return self.deposit_at_last_home(groups).await;
+        }
         // A loss may take a later key from any of them, and this home may not have had the replacement.
         let named = groups.iter().map(Group::id).filter(|_| self.keyring().keys().number > 0);
         self.deposit_at_home(Some(handle), groups, named.collect()).await
+    }
+
+    async fn deposit_at_last_home(&self, groups: &[Group]) -> Result<(), Error> {
+        let last = self.former_homes().filter(|it| !it.addresses.is_empty()).last();
+        let Some(last) = last.filter(|_| !groups.is_empty()) else { return Ok(()) };
+        // None is named, so it does not learn which they are.
+        match self.deposit_at(last, groups.iter().map(Group::note).collect(), Vec::new()).await {
+            // A home that has no account leaves a replacement in doubt by itself.
+            Err(Error::NotRegistered { .. }) => Ok(()),
+            listed => listed,
+        }
     }
 
     /// After a change of home: has the [former ones](Options::former_homes) keep the way to this one,

@@ -68,6 +68,9 @@ impl KeyCommand {
             Self::Replace { all_listed } => replace(account, all_listed).await?,
             Self::Sync => {
                 let synced = sync(account).await;
+                if account.store.home()?.is_none() {
+                    account.deposit().await;
+                }
                 account.tell_former_homes().await.and(synced)?;
                 if account.keys()?.reach.is_unfinished {
                     let cause = "your last replacement may have left an earlier key working";
@@ -149,6 +152,10 @@ async fn restore(account: &mut Account, home: Option<Hint>) -> Outcome<String> {
             reach.may_lack_groups = false;
             reach.add_former_homes(&client.options().former_homes);
         })?;
+        // The profile may have got some with no home, or with another.
+        if account.store.groups()?.iter().any(|(id, _)| groups.iter().all(|it| it.id() != *id)) {
+            account.deposit().await;
+        }
     }
     find(account, groups).await.map(|()| format!("Restored {}", client.user()))
 }

@@ -537,3 +537,51 @@ fn a_home_that_only_a_silent_roster_named_holds_up_the_next_replacement() {
     let (code, ..) = bob.laptop.run("key replace", bob.phrase.as_bytes());
     assert!(code != 0, "K1113: the second try has no doubt");
 }
+
+#[test]
+fn a_device_that_has_cleared_its_home_hides_no_group() {
+    for is_home_down in [false, true] {
+        let mut bob = Bob::new();
+        let phone = bob.laptop.copied(&bob.world, "phone");
+        phone.ok("home clear");
+        if is_home_down {
+            stop_all(&mut bob.home, Signal::TERM);
+        }
+        phone.ok(&format!("join {} --as bob", bob.link));
+        if is_home_down {
+            start(&mut bob.home);
+            phone.ok("key sync");
+        }
+        bob.laptop.with(&bob.phrase, "key replace", 0);
+        assert!(is_shut_out(&phone), "K1420: the phone still reads");
+    }
+}
+
+#[test]
+fn a_restore_lists_the_groups_that_its_device_had_before() {
+    let bob = Bob::new();
+    let phone = bob.world.user("phone");
+    phone.with(&bob.phrase, "key restore", 0);
+    phone.ok(&format!("join {} --as bob", bob.link));
+    phone.with(&bob.phrase, &format!("key restore {}", bob.home.hint), 0);
+    bob.laptop.with(&bob.phrase, "key replace", 0);
+    assert!(is_shut_out(&phone), "K1421: the phone still reads");
+}
+
+#[test]
+fn a_replacement_does_not_pass_over_a_group_whose_file_is_damaged() {
+    let world = World::new();
+    let (ember, den) = (world.server("ember", 3), world.server("den", 3));
+    let ((ada, link), laptop) = (world.guild(&ember), world.user("laptop"));
+    laptop.ok(&format!("join {link} --as bob"));
+    laptop.ok(&format!("group create Own --server {}", den.hint));
+    let (phrase, phone) = (laptop.save_phrase(), laptop.copied(&world, "phone"));
+    let id = ada.column("group list", "group")[0].as_str().unwrap().to_owned();
+    let file = format!("groups/{id}.json");
+    std::fs::write(laptop.profile.join(&file), "{").unwrap();
+    let (code, _, errors) = laptop.run("key replace", phrase.as_bytes());
+    assert!(code != 0 && errors.contains(&format!("work in group {id:.8}")), "K1422: {errors}");
+    std::fs::copy(phone.profile.join(&file), laptop.profile.join(&file)).unwrap();
+    laptop.with(&phrase, "key replace", 0);
+    assert!(is_shut_out(&phone));
+}
