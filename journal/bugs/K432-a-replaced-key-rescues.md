@@ -41,4 +41,5 @@ The expected failure is `a_rescue_brings_back_no_key_whose_replacement_only_the_
 A model that wrote none of this could not refute the argument: a loss must be able to begin without a home that is silent or unknown.
 For a home that the copy does not name, it covers only a window. On real processes, a user who registered after the backup had the old key back for 10 to 20 s, until that home brought the new one.
 
-In the two windows above a home could supply the key, so they break the manual's sentence. They are open bugs, with no argument and no expected failure.
+In the two windows above a home could supply the key, so they break the manual's sentence. They are open bugs, with no argument.
+Their expected failures are `a_rescue_begins_with_a_key_whose_home_is_its_living_source` and `a_rescue_begins_with_every_key_of_over_a_thousand_that_are_news`, beside the first.

@@ -10,3 +10,5 @@ A moderator who must remove the founder's name sets the group's name again first
 The authority first refused the owner's as well. Six tests use that purge as programs may, so it was put back.
 
 **Tests.** `no_moderator_purges_the_name_that_a_group_was_founded_with_while_it_is_in_use` in `replayed/names.rs`, which got a receipt without the fix, and `a_purge_takes_what_it_names_or_says_what_stays`.
+
+**Open** for an owner's app. The manual of 0.5.0 says that a position alone erases a name in use, so a refusal in the libraries would break a documented call. The expected failure is `an_owners_purge_of_the_first_position_leaves_the_groups_name` in `known/purges.rs`.

@@ -26,3 +26,9 @@ The mark has the deadline that a leave signed at that moment would have, and ref
 **Cost.** A repeated join keeps two refusals where it kept one.
 
 **Test.** `whole/late_leaves.rs`, seen to fail, with a circle and a handoff. The client's `a_join_that_finds_a_member_…` expected the late leave to land, and now expects its refusal.
+
+## The late join
+
+**Open.** A leave that finds no member commits nothing, so a join that is still on its way lands after it. The expected failure is `a_join_with_no_answer_cannot_land_after_a_later_leave` in the client's `record.rs`.
+
+Two fixes were weighed, and neither was built. A mark like the join's needs a new rule of the log, and an allowance for people who are not members. Sending the join first needs both libraries to store their joins, helps only on one device, and publishes the name of someone who wants to be out.

@@ -40,3 +40,6 @@ It now has an expected failure beside the kick's.
 
 A second reader, a model, could not refute the argument for the kick: the returned member alone holds proof, and may be offline when the repeat is due.
 The one for the message shows a price, and not that no fix exists. A signing is stored before it leaves, so an item that was signed before the loss can be told from one that was not, and could fail as `Unknown`, as K1257's do.
+
+That was weighed again, by reading, and not built. The first message that is added while the server is dead is signed and stored too, so it would fail in every ordinary rescue.
+A program would not hear of it: the manual has it go through `lost()` at a `Lost` event, which a session need not yield if it was shown nothing lost. A fix needs a new event, and entries of `lost()` with no position.
