@@ -9,12 +9,16 @@
 mod harness;
 
 mod blocked_writes;
+mod dead_links;
 mod equal_draws;
 mod greedy_users;
 mod healed_splits;
 mod lagging_standbys;
 mod leaving;
+mod leftovers;
 mod lost_decisions;
+mod old_seals;
+mod parted_handoffs;
 mod positions;
 mod purges;
 mod silent_standbys;

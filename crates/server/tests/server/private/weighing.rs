@@ -69,6 +69,15 @@ fn no_refusal_shows_that_a_hidden_circle_has_filled_a_queue() {
     assert!(!run(is_refused_behind(1200)), "K65: `Busy` showed a hidden circle's writes");
 }
 
+/// Whether `site` says that the group cannot go on from a copy there.
+async fn refuses_the_owners_order(scene: &Scene, site: &Site) -> bool {
+    let chain = scene.owner.chain().unwrap();
+    let order = key_of("owner").sign(chain.loss_order(site.key()));
+    let (chain, choice) = (chain.part(0, None), CopyChoice::Named);
+    let request = Request::Reopen { chain, order, cosignature: None, choice };
+    scene.wire(None).call((site, 0), &request).await == Frame::Problem(Problem::NotAllowed)
+}
+
 #[test]
 #[should_panic(expected = "K1104: the owner told that a hidden circle had lost commits")]
 fn a_former_server_answers_the_owner_alike_whatever_a_hidden_circle_has_lost() {
@@ -83,13 +92,32 @@ fn a_former_server_answers_the_owner_alike_whatever_a_hidden_circle_has_lost() {
             scene.owner.rescue(None).await.unwrap();
             scene.world.heal();
             sleep(seconds(90)).await;
-            let chain = scene.owner.chain().unwrap();
-            let order = key_of("owner").sign(chain.loss_order(scene.first.key()));
-            let (chain, choice) = (chain.part(0, None), CopyChoice::Named);
-            let request = Request::Reopen { chain, order, cosignature: None, choice };
-            scene.wire(None).call((&scene.first, 0), &request).await
-                == Frame::Problem(Problem::NotAllowed)
+            refuses_the_owners_order(scene, &scene.first).await
         })
     });
     assert!(without == with, "K1104: the owner told that a hidden circle had lost commits");
+}
+
+#[test]
+#[should_panic(expected = "K1104: a former standby showed that a hidden circle had lost commits")]
+fn a_former_standby_answers_the_owner_alike_whatever_a_hidden_circle_has_lost() {
+    let [without, with] = [false, true].map(|has_circle| {
+        run(async {
+            let Guarded { scene, standby, member, .. } = &Guarded::new().await;
+            let keeper = Keeper::new(&scene.world, "kept", &scene.first);
+            keeper.back_up().await.unwrap();
+            if has_circle {
+                member.group.create_circle("hidden", Policy::Full).await.unwrap();
+            }
+            sleep(seconds(5)).await;
+            keeper.restore(&scene.first, &[0]).await;
+            scene.owner.reopen(None).await.unwrap();
+            sleep(seconds(90)).await;
+            refuses_the_owners_order(scene, standby).await
+        })
+    });
+    assert!(
+        without == with,
+        "K1104: a former standby showed that a hidden circle had lost commits"
+    );
 }
