@@ -1,6 +1,7 @@
 //! Opens, reads and listings: everything that is answered from one cut.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::StreamExt;
@@ -8,8 +9,8 @@ use guildhall_machine::Written;
 use guildhall_machine::history::{Archive, Blanks, PAGE_BYTES_MAX, Reach, ReadError};
 use guildhall_protocol::limits::{LISTING_ROWS_MAX, SNAPSHOT_PAGES_WEIGHT};
 use guildhall_protocol::{
-    Ask, Claim, Frame, Hash, Operation, Page, Problem, PublicKey, Refusal, Signed, Statement,
-    StreamId, StreamSnapshot, TailMode, Verdict, Want, Window,
+    Ask, Claim, Frame, Hash, Operation, Page, PublicKey, Refusal, Signed, Statement, StreamId,
+    StreamSnapshot, TailMode, Verdict, Want, Window,
 };
 use guildhall_replica::{
     Answer, Load, PAGE_PART_BYTES, Reader, SNAPSHOT_PART_BYTES, bad_request, one,
@@ -18,12 +19,21 @@ use guildhall_tail::Tail;
 use guildhall_trunk::{Down, Held, HeldStream, Thin};
 
 use crate::LocalTenure;
-use crate::access::Grant;
+use crate::access::{Cut, Grant};
 
 /// A snapshot's page of a gap stops short at this size. Snapshots take the live lane, where later
 /// answers wait behind them, so the rest is left to reads, which take another. A first screen is not
 /// cut so short, since its reader waits for all of it.
 const GAP_BYTES: usize = 64 << 10;
+/// About the most that a stream's settings and proofs add to a snapshot.
+const STREAM_STATE_BYTES: usize = 16 << 10;
+
+/// Whether the snapshot after so many `joins` could be large even with short pages. It looks at none
+/// of the streams that they name, which may be hidden from the user.
+fn may_be_large(cut: &Cut, (ask, relay): (&Ask, Option<PublicKey>), joins: usize) -> bool {
+    let circles = cut.check_asker(ask, relay).map_or(0, |()| cut.group.circles_of(&ask.user).len());
+    (1 + circles + joins) * STREAM_STATE_BYTES + PAGE_PART_BYTES >= SNAPSHOT_PART_BYTES
+}
 
 fn parts(
     grants: &[Grant],
@@ -85,6 +95,14 @@ impl LocalTenure {
         if tail.is_some() {
             admission.check(&[Load::Tails(user)])?;
         }
+        let (group, reader) = (self.id.group, Reader { user, relay });
+        let is_full = || !admission.full(&Load::of_snapshots(group, reader)).is_empty();
+        if !open.joins.is_empty()
+            && is_full()
+            && may_be_large(&recent, (&ask.value, relay), open.joins.len())
+        {
+            admission.check_join(group, reader)?;
+        }
 
         let (cut, written) = self.commit(recent, joins).await?;
         self.check_reader(&cut, &ask.value)?;
@@ -94,13 +112,13 @@ impl LocalTenure {
         #[cfg(feature = "planted")]
         let grants = crate::planted::tear(&self, user, grants).await?;
 
-        // `Busy` says that nothing was done. A command that is applied twice finds its own join earlier.
+        // A command that is applied twice finds its own join earlier.
         let has_joined = written.iter().any(|written| !matches!(written, Written::Refused(_)));
-        let no_room = |busy| if has_joined { Problem::Unavailable.into() } else { busy };
-        let (group, reader) = (self.id.group, Reader { user, relay });
         // One that is sure to be large is not even built while there is no room for it.
-        if grants.iter().map(Grant::state_bytes_min).sum::<usize>() >= SNAPSHOT_PART_BYTES {
-            admission.check(&Load::of_snapshots(group, reader)).map_err(no_room)?;
+        if !has_joined
+            && grants.iter().map(Grant::state_bytes_min).sum::<usize>() >= SNAPSHOT_PART_BYTES
+        {
+            admission.check(&Load::of_snapshots(group, reader))?;
         }
 
         let heads: Vec<_> = grants.iter().map(Grant::head).collect();
@@ -108,16 +126,26 @@ impl LocalTenure {
         let returns = Vec::from_iter(grants.iter().filter_map(Grant::earlier_stay));
         let returns = (!returns.is_empty()).then_some(Verdict::Returns(returns));
         let wants = open.wants.iter().map(|want| (want.stream, *want)).collect();
-        // While others' unsent snapshots fill the room, this one stays small, and reads bring the rest of its screens.
-        let is_crowded = admission.in_flight(Load::ReaderSnapshots(reader)) == 0
-            && !admission.full(&Load::of_snapshots(group, reader)).is_empty();
-        let page_bytes =
-            if is_crowded { PAGE_PART_BYTES / open.wants.len().max(1) } else { PAGE_BYTES_MAX };
-        let streams = self
-            .shard()
-            .state
-            .read(move |archive, reach| parts(&grants, (&wants, page_bytes), archive, reach))
-            .await?;
+        // While others' unsent snapshots fill the room, this one stays small, and reads bring the rest
+        // of its screens. A joiner's does whoever has filled it, even while it was being read.
+        let is_crowded =
+            || (has_joined || admission.in_flight(Load::ReaderSnapshots(reader)) == 0) && is_full();
+        let (grants, wants) = (Arc::new(grants), Arc::new(wants));
+        let mut is_short = is_crowded();
+        let streams = loop {
+            let (grants, wants) = (Arc::clone(&grants), Arc::clone(&wants));
+            let page_bytes =
+                if is_short { PAGE_PART_BYTES / open.wants.len().max(1) } else { PAGE_BYTES_MAX };
+            let streams = self
+                .shard()
+                .state
+                .read(move |archive, reach| parts(&grants, (&wants, page_bytes), archive, reach))
+                .await?;
+            if is_short || !has_joined || !is_crowded() {
+                break streams;
+            }
+            is_short = true;
+        };
         let verdict = |written| match written {
             Written::Refused(refusal) => Verdict::Refused(refusal),
             _ => Verdict::Joined,
@@ -131,7 +159,10 @@ impl LocalTenure {
         }
         let frame = frame(statement, (streams, &settings), held.as_ref(), &Blanks::new());
         let frame = self.stapled_unless(frame, held.as_ref().and_then(|held| held.staples));
-        let snapshot = one(admission.hold_snapshot(group, reader, frame).map_err(no_room)?);
+        let snapshot = one(match has_joined {
+            true => admission.hold_joiners_snapshot(group, reader, frame)?,
+            false => admission.hold_snapshot(group, reader, frame)?,
+        });
         metrics::counter!("guildhall_snapshots_total").increment(1);
         if let Some(trunk) = relay.zip(held.and_then(|held| held.trunk))
             && open.tail.is_some()
@@ -140,7 +171,11 @@ impl LocalTenure {
             return Ok(snapshot);
         }
         let Some(mode) = tail else { return Ok(snapshot) };
-        let ticket = admission.admit_tail(user, heads.len()).map_err(no_room)?;
+        let ticket = match admission.admit_tail(user, heads.len()) {
+            // The joiner resumes, as after any tail that ends.
+            Err(_) if has_joined => return Ok(snapshot),
+            ticket => ticket?,
+        };
         let (reader, next_hub) = ((user, self.id.number), self.next_hub.clone());
         let tail = Tail::frames(move || self.hub(), next_hub, reader, heads, mode);
         Ok(snapshot.chain(ticket.keep_with(tail)).boxed())

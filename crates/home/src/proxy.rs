@@ -283,27 +283,31 @@ impl Home {
         };
         match &ask.operation {
             Operation::Open(open) => {
+                let (admission, reader) =
+                    (&self.base.serving.admission, Reader { user, relay: None });
                 if open.tail.is_some() {
-                    self.base.serving.admission.check(&[Load::Tails(user)])?;
+                    admission.check(&[Load::Tails(user)])?;
                 }
-                let class = if open.joins.is_empty() { Class::Resume } else { Class::Join };
+                let is_join = !open.joins.is_empty();
+                if is_join {
+                    // Not `Busy`, which would keep the user from going direct.
+                    admission.check_join(id.group, reader).or(Err(Problem::Unavailable))?;
+                }
+                let class = if is_join { Class::Join } else { Class::Resume };
                 let Answered { frame: answer, heads } = pass(class(user)).await?;
-                // Not `Busy`, which would say that nothing was done.
-                let answer = self
-                    .base
-                    .serving
-                    .admission
-                    .hold_snapshot(id.group, Reader { user, relay: None }, answer)
-                    .or(Err(Problem::Unavailable))?;
+                let answer = match is_join {
+                    true => admission.hold_joiners_snapshot(id.group, reader, answer),
+                    false => admission.hold_snapshot(id.group, reader, answer),
+                };
+                let answer = answer.or(Err(Problem::Unavailable))?;
                 let upstreams = self.upstreams.clone();
                 // The snapshot is this tenure's grant of each stream, from its head on.
                 let Some((mode, heads)) = open.tail.zip(heads) else { return Ok(one(answer)) };
-                let ticket = self
-                    .base
-                    .serving
-                    .admission
-                    .admit_tail(user, heads.len())
-                    .or(Err(Problem::Unavailable))?;
+                let ticket = match admission.admit_tail(user, heads.len()) {
+                    // The joiner resumes, as after any tail that ends.
+                    Err(_) if is_join => return Ok(one(answer)),
+                    ticket => ticket.or(Err(Problem::Unavailable))?,
+                };
                 let tail = Tail::frames(
                     move || upstreams.hub(id.group),
                     None,

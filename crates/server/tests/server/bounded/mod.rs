@@ -3,6 +3,7 @@
 pub mod backlogs;
 pub mod bad_input;
 pub mod caused_commits;
+pub mod crowded_joins;
 pub mod disk_shares;
 pub mod fatal_copies;
 pub mod floods;
