@@ -62,20 +62,3 @@ fn a_rescue_that_failed_stays_undone_when_a_witness_returns_with_its_record() {
         assert!(standby.status(0).groups == 0, "K926: the witness has set the rescue off");
     });
 }
-
-#[test]
-#[should_panic(expected = "K1271: the tail carried nothing")]
-fn an_open_tail_carries_a_parted_handoff_although_its_home_cannot_reach_the_target() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        let home = scene.home("home").await;
-        let mut session = scene.join(&scene.resident(&home).await).await;
-        let strike = |target: &Site| {
-            [&scene.first, &home].iter().for_each(|site| part(&scene, site, target));
-            target.each(|node| scene.world.cut("owner:0", node.address()));
-        };
-        let target = release(&scene, <_>::default(), strike).await;
-        read_for(&mut session, seconds(25)).await;
-        assert!(target.status(0).groups == 1, "K1271: the tail carried nothing");
-    });
-}

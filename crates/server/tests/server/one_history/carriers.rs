@@ -101,3 +101,33 @@ fn a_member_carries_although_his_home_cannot_reach_the_target() {
         assert!(began.elapsed() < seconds(12), "{:?}", began.elapsed());
     });
 }
+
+#[test]
+fn an_open_tail_carries_a_parted_handoff_although_its_home_cannot_reach_the_target() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.home("home").await;
+        let mut session = scene.join(&scene.resident(&home).await).await;
+        let strike = |target: &Site| {
+            [&scene.first, &home].iter().for_each(|site| part(&scene, site, target));
+            target.each(|node| scene.world.cut("owner:0", node.address()));
+        };
+        let target = release(&scene, <_>::default(), strike).await;
+        read_for(&mut session, seconds(25)).await;
+        assert!(target.status(0).groups == 1, "the tail carried nothing");
+    });
+}
+
+#[test]
+fn an_open_tail_goes_around_a_home_that_cannot_reach_the_groups_new_server() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (home, target) = (scene.home("home").await, scene.site("second").await);
+        let mut session = scene.join(&scene.resident(&home).await).await;
+        part(&scene, &home, &target);
+        scene.owner.hand_off(&target.hint()).await.unwrap();
+        scene.say("moved").await;
+        let shown = texts(&delivered(&read_for(&mut session, seconds(25)).await, scene.stream));
+        assert_eq!(shown, ["moved"]);
+    });
+}
