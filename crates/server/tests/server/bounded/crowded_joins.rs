@@ -206,14 +206,15 @@ fn joins_that_race_for_their_users_last_tail_all_get_their_snapshots() {
             let mut tails = Vec::new();
             for _ in 0..63 {
                 tails.extend(join_all((0..65).map(|_| wire.begin(at, &resume))).await);
-                sleep(ms(30)).await;
+                sleep(ms(100)).await;
             }
+            within(seconds(10), "all tails but one", || at.0.status(0).open_tails == 4095).await;
             let call = async |link| {
                 let open = Open { tail: Some(tail), ..Open::default() };
                 wire.call(at, &join(&wire, &member, link, open)).await
             };
             let answers = join_all(links.iter().map(call)).await;
-            assert_eq!(at.0.fired("tails_per_reader"), 1);
+            assert_eq!(at.0.fired("tails_per_reader"), 1, "through a home: {is_via_home}");
             assert!(answers.iter().all(is_snapshot), "a join is half done");
         });
     }
