@@ -14,4 +14,4 @@
 
 **The rest is open, and nothing was built for it.** The owner's order to go on from a former server succeeds if that has kept its copy, and gets `NotAllowed` if not. The two can be made alike in two ways.
 To keep no copy for hidden commits loses saved ones that could be recovered. To keep every copy until its operator drops it breaks the promise that a copy with nothing more is erased.
-An order that succeeds declares a public loss. By reading, one that asks for the newest copy may tell as much without that, which could be closed. The expected failure is in `private/weighing.rs`.
+An order that succeeds declares a public loss. By reading, one that asks for the newest copy may tell as much without that, which could be closed. The expected failures are in `private/weighing.rs`: one at a former server, and one at a former standby, where [K927's fix](K927-a-reopening-erases-the-standbys-newer-copy.md#going-back-to-the-kept-copy) brought it.

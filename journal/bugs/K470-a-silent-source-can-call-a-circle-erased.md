@@ -1,6 +1,6 @@
 # K470: a source that has been silent for minutes can call a circle erased
 
-**Closed.** A standby now [erases only what it has itself seen spent](../decisions/erasing-with-a-standby.md), and a second copy must go on from the first in every stream.
+**Closed, but for [the members' keys](#a-second-reading).** A standby now [erases only what it has itself seen spent](../decisions/erasing-with-a-standby.md), and a second copy must go on from the first in every stream.
 The tests are in `machine/src/cuts/tests.rs`, and `what_shows_a_circles_end_is_kept_until_the_standby_has_seen_it_or_is_dismissed`.
 
 ## The report
@@ -33,3 +33,5 @@ By the third tester of stores and rescues, a model. Nothing was built.
 
 **Refuted as an impossibility.** The argument assumes that the source must be able to read what it keeps. It could encrypt the circle's commits of state to the standby's key, and erase the plain ones on time. Its disks and backups would then name nobody. The standby, which reads every circle anyway, would open and verify them on its return.
 The price is encryption to a server's key, and a sealed value that handoffs and backups carry. Its size would still show. So this is open, not impossible.
+
+The expected failure is `an_emptied_circles_members_go_on_time_while_the_standby_is_away`.

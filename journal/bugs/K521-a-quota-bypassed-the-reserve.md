@@ -24,3 +24,5 @@ By reading. **For the room it holds:** the blocks belong to the snapshot, which 
 **For the text it holds only if the snapshots take all three replicas before the purge.** A server that starts unattended from its disks can be started from such snapshots, and will then serve the text.
 It is refuted for every volume of *one* host, which is the usual snapshot: texts could be encrypted under keys that take two replicas to rebuild, and that a purge destroys. Keys in hardware that no snapshot takes would cover even all three.
 The price is a key for each block, and that one surviving disk could no longer be read, which breaks another promise. It was not built.
+
+The expected failure is `a_snapshot_of_one_replicas_volume_does_not_show_what_is_purged_later`, on a simulated disk.

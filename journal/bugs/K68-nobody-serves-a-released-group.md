@@ -159,3 +159,5 @@ A client asks for one when a tenure that has never answered it is unavailable. T
 **What stays.** Nobody reaches both servers, or only a newcomer does. Or the link passes pings and no seals.
 
 **Tests.** `one_history/carriers.rs`. Those of a member and of a home failed first.
+
+**Expected failures.** `known/parted_handoffs.rs` has the newcomer, and the link that passes only pings. Where nobody reaches both servers [no fix exists](#why-the-two-servers-cannot-end-it).
