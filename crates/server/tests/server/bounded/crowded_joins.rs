@@ -209,13 +209,19 @@ fn joins_that_race_for_their_users_last_tail_all_get_their_snapshots() {
                 sleep(ms(100)).await;
             }
             within(seconds(10), "all tails but one", || at.0.status(0).open_tails == 4095).await;
-            let call = async |link| {
+            let begin = async |link| {
                 let open = Open { tail: Some(tail), ..Open::default() };
-                wire.call(at, &join(&wire, &member, link, open)).await
+                wire.begin(at, &join(&wire, &member, link, open)).await
             };
-            let answers = join_all(links.iter().map(call)).await;
-            assert_eq!(at.0.fired("tails_per_reader"), 1, "through a home: {is_via_home}");
-            assert!(answers.iter().all(is_snapshot), "a join is half done");
+            // So both are let in before either is committed.
+            scene.first.each(|node| node.set_disk_delay(ms(50), ms(50)));
+            let mut replies = join_all(links.iter().map(begin)).await;
+            sleep(seconds(1)).await;
+            assert_eq!(at.0.fired("tails_per_reader"), 1);
+            for reply in &mut replies {
+                let (answer, _) = drain(reply, seconds(1)).await;
+                assert!(contains(&answer, b"Guild"), "a join is half done");
+            }
         });
     }
 }
