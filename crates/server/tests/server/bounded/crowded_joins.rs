@@ -202,7 +202,12 @@ fn joins_that_race_for_their_users_last_tail_all_get_their_snapshots() {
             let links = [open_circle(&scene).await.1, open_circle(&scene).await.1];
             wire.via = is_via_home.then(|| home.key());
             let (at, tail) = ((if is_via_home { &home } else { &scene.first }, 0), TailMode::Full);
-            let resume = wire.ask(&member.key, open(Vec::new(), Some(tail)));
+            // A join would end the user's tails of its own group.
+            let (hint, mut elsewhere) = (scene.first.hint(), scene.wire(None));
+            let other = member.group.client().found(&hint, "Other", Policy::Full).await.unwrap();
+            (elsewhere.group, elsewhere.via, elsewhere.reader) =
+                (other.id(), wire.via, Some(other));
+            let resume = elsewhere.ask(&member.key, open(Vec::new(), Some(tail)));
             let mut tails = Vec::new();
             for _ in 0..63 {
                 tails.extend(join_all((0..65).map(|_| wire.begin(at, &resume))).await);
