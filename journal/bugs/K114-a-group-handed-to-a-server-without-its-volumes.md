@@ -19,8 +19,6 @@ does not know the group. Its only copy is in the directories that the volumes co
 | A young history takes no handoff | A new server is young too, and a slip may last longer than any wait |
 | The source keeps its copy for some days | Later commits are still lost, and purged text would stay |
 
-**The expected failure** is in `crates/server/tests/known/empty_starts.rs`.
-
 ## The verdict of a second reader, a model
 
 It was argued that a mistaken `server begin` cannot be caught, since empty disks name no witness. **Refuted, on real processes.** A witness need not be named: it calls, or comes with a group.
@@ -28,5 +26,5 @@ It was argued that a mistaken `server begin` cannot be caught, since empty disks
 A server with one witness was begun on empty directories, and `status` passed. A group with the same witness was handed to it. The server then logged "a witness shows that this server's disks have gone back", so it knew.
 That hold ended the copy, and the owner was told that it "did not verify", with a hint at `--accept-loss`. Her repeat was accepted, and got receipts.
 
-**Open, with no test in CI.** The fix: a tick from before the server's own beginning fails `status`, and refuses handoffs and foundings for that reason, until the operator gives the word again.
+**Open,** with an expected failure in `known/mistaken_words.rs`. The fix: a tick from before the server's own beginning fails `status`, and refuses handoffs and foundings for that reason, until the operator gives the word again.
 Homes that call could be asked for their ticks. It needs stored state, and was not built. With no live witness the argument holds.

@@ -7,4 +7,4 @@ A log whose checkpoint is of format 4, and that has no tick, now commits that ma
 
 **Cost.** A rollback to a snapshot of 0.5.0 that has no tick is missed, as 0.5.0 missed it. Those disks had had no witness, or one for under 10 s.
 
-CI has no test, since no fixture has such a log. Only the tester's script shows it.
+**Test.** `a_restore_under_the_release_does_not_pass_for_a_rollback` in `cli/released/restores.rs`, on data that 0.5.0 restored. With the mark taken out, it failed with the group stopped.

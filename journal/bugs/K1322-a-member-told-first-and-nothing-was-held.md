@@ -11,4 +11,4 @@ With the successor up from the start it did not show in 3 runs.
 
 **Test.** `a_forgotten_handoff_holds_every_group_when_a_resident_tells_of_it` in `one_history/rollback_signs.rs` failed without it.
 
-**A lead, by reading.** The chain is filed before the groups are held, and the hold is tried once. A crash or a lost quorum between the two would leave them in service.
+The chain is filed before the groups are held. A fault between the two is [K1451 or K1452](K1451-an-interrupted-hold-is-forgotten.md).

@@ -9,3 +9,5 @@
 **Fix.** Such a remainder is left out if its text is in use. By reading, one way stays: a range that begins at a name in the copy's very last slot is clipped to that slot, and takes it.
 
 **Test.** `a_loss_takes_no_name_that_only_a_range_has_spanned`, seen to fail first.
+
+**The last slot is open.** Its expected failure is `a_loss_takes_the_name_in_the_last_common_slot_only_if_it_was_purged_alone`, in `saved/strays.rs`.

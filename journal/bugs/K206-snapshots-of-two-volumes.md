@@ -39,3 +39,5 @@ With the pause, 20 of 20 pairs restored, ten in each order, 2 s apart and under 
 By the third tester of stores and rescues, a model. Nothing was built.
 
 **It holds only while the real server is down or cut off.** A trial is usually run beside a working server. A witness that hears a restore announce itself could first call the addresses that it knows, and refuse if an unrestored process with that key answers. The witness makes that call, so equal addresses do not defeat it. So no complete fix exists, but the common case has one.
+
+**Test.** The expected failure `a_trial_restore_with_a_network_leaves_a_working_server_alone` is in `known/mistaken_words.rs`. Once the trial reopens a group, the real server stands down.

@@ -20,3 +20,6 @@ It was argued that a mistaken `--latest` cannot be caught, since old files have 
 And the second receipts need no detection: an upgrade runs once, so it could leave its positions at the cost of one record of each chain. Such groups have no standing order, so that takes each owner's, which the table above rejects for its price.
 
 What holds is that the lost commits cannot come back. The rest is open, as a part of K6, and nothing was built.
+
+**Tests.** The expected failure is `backups_that_are_mistaken_for_the_latest_files_use_no_position_twice` in `cli/released/restores.rs`.
+A mistaken `confirm-copies` on files that have ticks is no such case: `a_witness_exposes_old_copies_that_the_operator_has_confirmed` in `saved/rollbacks.rs` passes.

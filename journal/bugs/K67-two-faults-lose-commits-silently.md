@@ -114,3 +114,7 @@ A wrong replica is a price, a round trip for each write, and the manual says so.
 
 **Tests.** In `wrong_boots`, `a_wrong_boot_leaves_no_harm_if_it_is_short_or_a_witness_answers`, seen to fail, and `after_a_real_outage_the_time_is_right_in_two_minutes_or_once_a_witness_answers`.
 The rest is the expected failure in `known/wrong_clocks.rs`. It replaces the test in `unheard.rs` that asked for the early end of an invite.
+
+## The expected failures today
+
+`known/wrong_clocks.rs` has one each for the invite that two clocks end, the handoff that they hold up, and the purge to which a witness agrees. That of the wrong replica is in `saved/divergence.rs`.

@@ -29,4 +29,4 @@ Saving only the time would have mended the first case. That was not built, since
 | Do so only if the checkpoint's file is over ten minutes younger than its label's time, as it is in a doubt | A copy that drops file times pays the price above. Nothing is purged early. |
 | Have `restore` ask the operator whether the printed time is when it was taken | One more word |
 
-The second is the best. None was built, and CI has no test. The backup itself is unchanged by the restore, and still has the text.
+The second is the best. The expected failure is in `cli/released/restores.rs`. The backup itself is unchanged by the restore, and still has the text.

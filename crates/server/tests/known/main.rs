@@ -17,6 +17,7 @@ mod lagging_standbys;
 mod leaving;
 mod leftovers;
 mod lost_decisions;
+mod mistaken_words;
 mod old_seals;
 mod parted_handoffs;
 mod positions;

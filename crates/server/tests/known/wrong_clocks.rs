@@ -1,7 +1,7 @@
 //! Clocks that stay wrong while nobody knows better.
 
-use guildhall_client::View;
-use guildhall_protocol::Policy;
+use guildhall_client::{Error, View};
+use guildhall_protocol::{HandoffOutcome, Policy, Refusal, Setting};
 
 use crate::harness::*;
 use crate::stage::*;
@@ -17,5 +17,60 @@ fn clocks_that_are_wrong_for_minutes_after_a_boot_end_no_invite_with_no_witness(
         boot_with_clocks(&scene.first, 0).await;
         let joined = scene.user().group.join(&link, &View::default()).await;
         assert!(joined.is_ok(), "K67: the invite has ended");
+    });
+}
+
+/// All three start, and two clocks then stay six days ahead for five minutes.
+async fn boot_with_two_clocks_ahead(site: &Site) {
+    site.crash_all();
+    (0..2).for_each(|replica| site.node(replica).set_clock_offset(6 * DAY_S));
+    site.start_all().await;
+    sleep(seconds(300)).await;
+}
+
+#[test]
+#[should_panic(expected = "K67: two clocks have ended the invite")]
+fn two_clocks_that_stay_ahead_after_a_boot_end_no_invite() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let link = scene.owner.invite(&[scene.stream], 72 * HOUR, None).await.unwrap();
+        boot_with_two_clocks_ahead(&scene.first).await;
+        boot_with_clocks(&scene.first, 0).await;
+        let joined = scene.user().group.join(&link, &View::default()).await.map(drop);
+        let has_ended = joined == Err(Refusal::InviteInvalid.into());
+        assert!(!has_ended, "K67: two clocks have ended the invite");
+        joined.unwrap();
+    });
+}
+
+#[test]
+#[should_panic(expected = "K67: the handoff is held up")]
+fn two_clocks_that_were_ahead_hold_up_no_handoff_once_they_are_right() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        boot_with_two_clocks_ahead(&scene.first).await;
+        boot_with_clocks(&scene.first, 0).await;
+        let second = scene.site("second").await;
+        let handed = scene.owner.hand_off(&second.hint()).await;
+        let is_held_up = matches!(handed, Err(Error::HandoffFailed(HandoffOutcome::Clocks(_))));
+        assert!(!is_held_up, "K67: the handoff is held up");
+        handed.unwrap();
+    });
+}
+
+#[test]
+#[should_panic(expected = "K67: the message was purged early")]
+fn two_clocks_and_a_witness_that_are_ahead_purge_nothing() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.home("home").await;
+        scene.join(&scene.resident(&home).await).await;
+        scene.owner.set(scene.stream, Setting::RetentionS(Some(3 * DAY_S as u32))).await.unwrap();
+        scene.say("fresh").await;
+        scene.first.crash_all();
+        boot_with_clocks(&home, 6 * DAY_S).await;
+        boot_with_two_clocks_ahead(&scene.first).await;
+        let kept = texts(&history(&scene.owner, scene.stream).await);
+        assert!(kept == ["fresh"], "K67: the message was purged early");
     });
 }

@@ -1,5 +1,6 @@
 //! What each release wrote opens whole. `fixtures/README.md` says what it holds.
 
+mod restores;
 pub mod servers;
 
 use std::fs;

@@ -137,3 +137,72 @@ fn a_forgotten_handoff_holds_every_group_when_a_resident_tells_of_it() {
         assert!(sent.is_err() && site.is_in_phase("held"));
     });
 }
+
+/// The disks go back over a handoff, while its target and any `home` are down. A follower is shown the
+/// chain. Returns that replica, once the leader has filed the chain and before it has heard so.
+async fn until_a_forgotten_handoff_is_filed(scene: &Scene, home: Option<&Site>) -> usize {
+    let site = &scene.first;
+    site.settle().await;
+    let (disks, second) = (site.back_up(), scene.hand_off("second").await);
+    sleep(seconds(30)).await;
+    home.into_iter().chain([&second]).for_each(Site::crash_all);
+    site.restore(&disks).await;
+
+    let (wire, told) = (scene.wire(None), (site.leader() + 1) % 3);
+    let far = Uplink { delay: ms(20), ..Uplink::default() };
+    scene.world.set_uplink(&[site.config.replicas[told].as_str()], far);
+    let chain = scene.owner.chain().unwrap().part(0, None);
+    let shown = Request::Witness { group: scene.owner.id(), chain, statement: None };
+    tokio::select! {
+        biased;
+        _ = within(seconds(5), "it is filed", || site.is_in_phase("stood down")) => {}
+        answer = wire.call((site, told), &shown) => panic!("{answer:?}"),
+    }
+    assert!(!site.is_in_phase("held"));
+    told
+}
+
+/// The other two then lose power for a minute, and that follower too if it `dies`.
+async fn serves_after_an_interrupted_hold(dies: bool) -> bool {
+    let scene = Scene::new(Policy::Full).await;
+    let site = &scene.first;
+    let other = scene.owner.client().found(&site.hint(), "Other", Policy::Full).await.unwrap();
+    let told = until_a_forgotten_handoff_is_filed(&scene, None).await;
+    site.replicas().filter(|it| dies || *it != told).for_each(|it| site.crash(it));
+    sleep(seconds(60)).await;
+    site.start_all().await;
+    other.send_text(other.id().stream(), "late").await.is_ok()
+}
+
+#[test]
+#[should_panic(expected = "K1451: the other group is served")]
+fn the_hold_for_a_forgotten_handoff_outlasts_a_lost_quorum() {
+    assert!(!run(serves_after_an_interrupted_hold(false)), "K1451: the other group is served");
+}
+
+#[test]
+#[should_panic(expected = "K1452: the other group is served")]
+fn the_hold_for_a_forgotten_handoff_outlasts_the_replica_that_was_told() {
+    assert!(!run(serves_after_an_interrupted_hold(true)), "K1452: the other group is served");
+}
+
+#[test]
+fn a_replica_that_returns_with_its_hold_unsaved_stops_no_group_that_was_reopened_meanwhile() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let site = &scene.first;
+        let other = scene.owner.client().found(&site.hint(), "Other", Policy::Full).await.unwrap();
+        let link = other.invite(&[other.id().stream()], HOUR, None).await.unwrap();
+        let home = scene.home("home").await;
+        scene.resident(&home).await.group.client().join(&link, &<_>::default()).await.unwrap();
+        let told = until_a_forgotten_handoff_is_filed(&scene, Some(&home)).await;
+        scene.world.isolate(site.node(told).address());
+        sleep(seconds(60)).await;
+        home.start_all().await;
+        within(seconds(90), "its tick holds the groups", || site.is_in_phase("held")).await;
+        site.server((told + 1) % 3).reopen_group(other.id(), true).await.unwrap();
+        scene.world.heal();
+        sleep(seconds(60)).await;
+        other.send_text(other.id().stream(), "served").await.unwrap();
+    });
+}

@@ -178,3 +178,23 @@ fn a_witness_that_speaks_another_version_stops_no_group() {
         }
     });
 }
+
+#[test]
+#[should_panic(expected = "K1222: the former server gave a receipt")]
+fn a_witness_that_speaks_another_version_exposes_a_forgotten_handoff() {
+    use crate::reachable::versions::{Later, upgrade};
+    let is_fooled = async |is_upgraded| {
+        let scene = Scene::new(Policy::Full).await;
+        let (absent, home) = (scene.member().await, add_witness(&scene, "home").await);
+        sleep(seconds(30)).await;
+        let (disks, second) = (scene.first.back_up(), hand_off_long_ago(&scene).await);
+        second.crash_all();
+        if is_upgraded {
+            upgrade(&home, Later::Incompatible);
+        }
+        scene.first.restore(&disks).await;
+        absent.group.send_text(scene.stream, "late").await.is_ok()
+    };
+    assert!(!run(is_fooled(false)));
+    assert!(!run(is_fooled(true)), "K1222: the former server gave a receipt");
+}

@@ -88,3 +88,17 @@ fn a_replica_that_differs_signs_its_own_history_until_the_next_comparison() {
         assert_eq!(texts(&history(&scene.through(&scene.first, 1), scene.stream).await), ["odd"]);
     });
 }
+
+#[test]
+#[should_panic(expected = "K67: it has signed its own history")]
+fn a_replica_that_differs_shows_nobody_its_own_history() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        planted(&scene, 1).await;
+        let head = async |replica| {
+            scene.through(&scene.first, replica).snapshot().await.map(|it| it.streams()[0].head())
+        };
+        let (odd, even) = (head(1).await, head(0).await.unwrap());
+        assert!(odd.ok().is_none_or(|odd| odd == even), "K67: it has signed its own history");
+    });
+}

@@ -3,6 +3,7 @@
 
 use guildhall_client::Error;
 use guildhall_protocol::{Frame, Policy, Request, Setting, Tick};
+use guildhall_server::Doubt;
 use guildhall_testhost::Image;
 
 use crate::harness::*;
@@ -206,5 +207,22 @@ fn or_until_the_operator_does() {
         scene.first.server(1).confirm_time(now).await.unwrap();
         sleep(seconds(60)).await;
         assert_eq!(said(&scene).await, [""; 0]);
+    });
+}
+
+#[test]
+fn a_witness_exposes_old_copies_that_the_operator_has_confirmed() {
+    run(async {
+        let (scene, _home) = with_witness(1).await;
+        let (site, before) = (&scene.first, snapshot_before_a_commit(&scene, seconds(30)).await);
+        site.crash_all();
+        for (replica, image) in before.into_iter().enumerate() {
+            site.node(replica).disk().restore(&image.copied());
+            site.start(replica).await;
+        }
+        within(seconds(30), "it asks", || site.server(0).awaits(Doubt::Copies)).await;
+        site.replicas().for_each(|replica| site.server(replica).settle(Doubt::Copies));
+        site.settle().await;
+        assert_held(&scene).await;
     });
 }

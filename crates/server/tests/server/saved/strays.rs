@@ -177,3 +177,37 @@ fn a_loss_takes_no_name_that_only_a_range_has_spanned() {
         scene.audit().await;
     });
 }
+
+#[test]
+#[should_panic(expected = "K1333: a range of 2")]
+fn a_loss_takes_the_name_in_the_last_common_slot_only_if_it_was_purged_alone() {
+    for count in [1, 2] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let (site, owner, member) = (&scene.first, &scene.owner, scene.member().await);
+            let name = member.group.set_name("LAST NAME").await.unwrap().position();
+            site.settle().await;
+            let disks = site.back_up();
+            scene.say("spam").await;
+            let second = scene.hand_off("second").await;
+            part(&scene, site, &second);
+            site.restore(&disks).await;
+            member.group.send_text(scene.stream, "only here").await.unwrap();
+            scene.world.heal();
+            owner.purge(scene.stream, vec![name..name + count; 1]).await.unwrap();
+            sleep(seconds(120)).await;
+            assert_eq!(second.files_with(b"LAST NAME").is_empty(), count == 1);
+            second.crash_all();
+            owner.reopen(Some(&site.hint())).await.unwrap_err();
+            site.server(0).reopen(true).await.unwrap();
+            sleep(seconds(120)).await;
+            assert_eq!(
+                site.files_with(b"LAST NAME").is_empty(),
+                count == 1,
+                "K1333: a range of {count}"
+            );
+            let device = scene.device(&member.key, Options::default()).group;
+            device.audit(scene.stream, 1, |_| {}).await.unwrap();
+        });
+    }
+}
