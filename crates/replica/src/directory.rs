@@ -11,7 +11,7 @@ use guildhall_protocol::{
 use tokio::time::sleep;
 
 use crate::disk::Floor;
-use crate::rollback::{has_lost_handoff, hold_all};
+use crate::rollback::{has_lost_handoff, hold_for_lost_handoff};
 use crate::space::COMMAND_BYTES;
 use crate::{Notice, Replica, Shard};
 
@@ -143,7 +143,7 @@ impl Replica {
             let (replica, known) = (self.clone(), known.clone());
             self.spawn(async move {
                 let _ = replica.propose_chain(&known, &Command::Learn(known.clone())).await;
-                hold_all(&replica, 0, 0).await;
+                hold_for_lost_handoff(&replica).await;
             });
         }
         self.propose_chain(known, &Command::Learn(known.clone())).await

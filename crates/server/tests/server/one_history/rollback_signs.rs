@@ -175,7 +175,6 @@ async fn serves_after_an_interrupted_hold(dies: bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "K1451: the other group is served")]
 fn the_hold_for_a_forgotten_handoff_outlasts_a_lost_quorum() {
     assert!(!run(serves_after_an_interrupted_hold(false)), "K1451: the other group is served");
 }
