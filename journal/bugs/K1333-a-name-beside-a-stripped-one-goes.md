@@ -6,8 +6,8 @@
 
 **Cause.** The loss gives the stripped name a range of its own. That cut left a range of one slot beside it, and such a range takes a text in use.
 
-**Fix.** Such a remainder is left out if its text is in use. By reading, one way stays: a range that begins at a name in the copy's very last slot is clipped to that slot, and takes it.
+**Fix.** Such a remainder is left out if its text is in use. One more way was found by reading: a range that begins at a name in the copy's very last slot is clipped to that slot, and takes it.
 
 **Test.** `a_loss_takes_no_name_that_only_a_range_has_spanned`, seen to fail first.
 
-**The last slot is open.** Its expected failure is `a_loss_takes_the_name_in_the_last_common_slot_only_if_it_was_purged_alone`, in `saved/strays.rs`.
+**The last slot.** A stopped copy now owes a lone text in use only if its successor has stripped it. By reading, a full standby clips a range likewise. Two tries to stage that failed in their set-up. The test, seen to fail first, is `a_loss_takes_the_name_in_the_last_common_slot_only_if_it_was_purged_alone`, in `saved/strays.rs`.

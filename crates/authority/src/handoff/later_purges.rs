@@ -107,7 +107,7 @@ impl Common {
                 continue;
             };
             let copy = local.glance()?.group;
-            let rows = news(&copy, &self.heads, answers);
+            let rows = news(&copy, &self.heads, answers, &names);
             let is_held = |(stream, slot): &(StreamId, u64)| {
                 let head = self.heads.binary_search_by_key(stream, |it| it.stream);
                 head.is_ok_and(|at| *slot <= self.heads[at].position)
@@ -131,8 +131,13 @@ impl Common {
     }
 }
 
-/// What `copy` has still to withhold, by the `answers` on `heads`.
-fn news(copy: &Group, heads: &[Head], answers: Ranges) -> Vec<Foretold> {
+/// What `copy` has still to withhold, by the `answers` on `heads`, which have taken `names`.
+fn news(
+    copy: &Group,
+    heads: &[Head],
+    answers: Ranges,
+    names: &BTreeSet<(StreamId, u64)>,
+) -> Vec<Foretold> {
     let mut rows = Vec::new();
     for (&Head { stream, position, .. }, ranges) in heads.iter().zip(answers) {
         let Some(held) = copy.streams.get(&stream) else { continue };
@@ -140,6 +145,12 @@ fn news(copy: &Group, heads: &[Head], answers: Ranges) -> Vec<Foretold> {
         let erased = (!held.tip().is_group_wide()).then_some(0..position + 1);
         for range in ranges.unwrap_or_else(|| Vec::from_iter(erased)) {
             let positions = range.start..range.end.min(position + 1);
+            // A longer range passes over a text in use. A loss that listed the one slot left of it would not.
+            let takes_text =
+                positions.start + 1 == positions.end && held.state().uses_text_at(positions.start);
+            if takes_text && !names.contains(&(stream, positions.start)) {
+                continue;
+            }
             let row = Foretold { stream, purge: held.size(), positions };
             rows.extend(held.news_in_purge(&row).map(|_| row));
         }

@@ -179,7 +179,6 @@ fn a_loss_takes_no_name_that_only_a_range_has_spanned() {
 }
 
 #[test]
-#[should_panic(expected = "K1333: a range of 2")]
 fn a_loss_takes_the_name_in_the_last_common_slot_only_if_it_was_purged_alone() {
     for count in [1, 2] {
         run(async {
