@@ -23,11 +23,14 @@ pub struct Terms {
 
 /// `now` is the group's time when the target has just said that it takes commits up to `time_limit`.
 /// With no word from it, the release waits until it is ready.
-pub fn terms(now: Time, time_limit: Option<Time>) -> Result<Terms, ClockFault> {
+///
+/// A rescue can leave the group behind its `log_time`, since nothing then shows which is right. A target
+/// that agrees with the log settles that, and the group takes their time.
+pub fn terms(now: Time, log_time: Time, time_limit: Option<Time>) -> Result<Terms, ClockFault> {
     let time_limit = time_limit.unwrap_or(now.saturating_add(FOREIGN_LEAD_S_MAX));
     let target_time = time_limit.saturating_sub(FOREIGN_LEAD_S_MAX);
     let target_lead_s = target_time.saturating_sub(now);
-    if target_lead_s > TARGET_LEAD_S_MAX {
+    if target_time.saturating_sub(now.max(log_time)) > TARGET_LEAD_S_MAX {
         return Err(ClockFault::TargetAhead(target_lead_s));
     }
     if now.saturating_add(2 * MARGIN_S) > time_limit {

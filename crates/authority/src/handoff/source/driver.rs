@@ -266,7 +266,8 @@ impl Driver {
         };
         let waits = sender.take_waits();
         tracing::debug!(group = %id, ?waits, "a pass of a copy has ended");
-        Ok(Done::PassEnded { promise, group_time: self.group.time(self.local.shard().log.now()) })
+        let log_time = self.local.shard().log.now();
+        Ok(Done::PassEnded { promise, group_time: self.group.time(log_time), log_time })
     }
 
     /// Also with no dates to tell, or the target would take a delay of the seals for a lead of its own.

@@ -145,12 +145,13 @@ impl Source {
                 self.pass.has_levelled = self.pacing.has_levelled(bytes);
                 EndPass { asks_promise: self.pass.is_level }
             }
-            (EndPass { .. }, PassEnded { promise, group_time }) => {
+            (EndPass { .. }, PassEnded { promise, group_time, log_time }) => {
                 let is_sequel = self.sent.replace(Sent::Passes) == Some(Sent::Passes);
                 let took = gauges.now - self.pass.began.now;
                 let pace = self.pacing.note((self.pass.bytes, took), is_sequel, self.seen.streams);
                 self.passes += 1;
-                self.pass.terms = self.pass.is_level.then(|| clocks::terms(group_time, promise));
+                self.pass.terms =
+                    self.pass.is_level.then(|| clocks::terms(group_time, log_time, promise));
                 Prepare(pace)
             }
             (Prepare(_), _) => {

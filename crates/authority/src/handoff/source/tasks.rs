@@ -114,6 +114,7 @@ pub enum Done {
     PassEnded {
         promise: Option<Time>,
         group_time: Time,
+        log_time: Time,
     },
     /// Nothing was sent unless it `was_in_time`.
     Trickled {

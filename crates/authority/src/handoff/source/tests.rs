@@ -54,7 +54,10 @@ impl Script {
         };
         self.1.now += Duration::from_secs(1);
         let promise = asks_promise.then_some(target_time + FOREIGN_LEAD_S_MAX);
-        assert!(matches!(self.tell(PassEnded { promise, group_time: NOW }), Prepare(_)));
+        assert!(matches!(
+            self.tell(PassEnded { promise, group_time: NOW, log_time: NOW }),
+            Prepare(_)
+        ));
         self.tell(Yes);
         asks_promise
     }
@@ -198,9 +201,11 @@ fn any_result(task: &Task, stage: Stage, dice: u8) -> Result<Done, Failure> {
             Accepted { is_recorded: is_so || stage != Stage::Copying, has_nothing: is_so }
         }
         SendPass { .. } => PassLeft { bytes: size, is_shared: !is_so },
-        EndPass { .. } => {
-            PassEnded { promise: is_so.then_some(NOW + FOREIGN_LEAD_S_MAX), group_time: NOW }
-        }
+        EndPass { .. } => PassEnded {
+            promise: is_so.then_some(NOW + FOREIGN_LEAD_S_MAX),
+            group_time: NOW,
+            log_time: NOW,
+        },
         Trickle { .. } => Trickled { was_in_time: is_so, unconfirmed_bytes: size },
         _ => is_so.into(),
     })

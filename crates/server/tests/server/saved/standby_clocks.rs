@@ -1,7 +1,7 @@
 //! A standby whose clocks differ from its source's.
 
-use guildhall_client::View;
-use guildhall_protocol::{Refusal, Setting};
+use guildhall_client::{Error, View};
+use guildhall_protocol::{HandoffOutcome, Refusal, Setting};
 
 use super::standbys::Guarded;
 use crate::harness::*;
@@ -211,5 +211,56 @@ fn a_group_that_gains_on_its_log_purges_nothing_early_after_a_handoff() {
         assert!(has_fresh(scene).await);
         sleep(seconds(130)).await;
         assert!(!has_fresh(scene).await);
+    });
+}
+
+/// K1332. The source's clocks are slow by `gap_s`, and all others are right.
+#[test]
+fn a_group_that_was_rescued_from_a_slow_server_is_handed_off_and_takes_the_true_time() {
+    for gap_s in [540, 3600, 2 * DAY_S] {
+        run(async {
+            let it = Guarded::new().await;
+            let (scene, third) = (&it.scene, it.scene.site("third").await);
+            let now = || scene.wire(None).now() + gap_s as u32;
+            for site in [&it.standby, &it.home, &third] {
+                site.each(|node| node.set_clock_offset(gap_s));
+                sleep(seconds(5)).await;
+                site.server(0).confirm_time(now()).await.unwrap();
+            }
+            scene.owner.set(scene.stream, Setting::RetentionS(Some(300))).await.unwrap();
+            scene.say("fresh").await;
+            let sent = Instant::now();
+            sleep(seconds(15)).await;
+            it.rescue().await;
+
+            let write = async {
+                for _ in 0..100 {
+                    it.member.group.send_text(scene.stream, "meanwhile").await.unwrap();
+                    sleep(ms(20)).await;
+                }
+            };
+            futures::future::join(scene.owner.hand_off(&third.hint()), write).await.0.unwrap();
+            let dated = scene.owner.send_text(scene.stream, "dated").await.unwrap();
+            assert!(dated.header().time.abs_diff(now()) <= 1);
+            sleep(seconds(295) - sent.elapsed()).await;
+            let kept = texts(&history(&it.member.group, scene.stream).await);
+            assert_eq!(kept.iter().filter(|it| *it == "meanwhile").count(), 100);
+            assert!(has_fresh(scene).await, "purged early at a gap of {gap_s}");
+            sleep(seconds(70)).await;
+            assert!(!has_fresh(scene).await, "purged late at a gap of {gap_s}");
+            scene.audit().await;
+        });
+    }
+}
+
+#[test]
+fn a_target_that_is_ahead_of_a_rescued_group_and_of_its_server_is_refused() {
+    run(async {
+        let it = with_standby_ahead(300).await;
+        let third = it.scene.site("third").await;
+        third.each(|node| node.set_clock_offset(400));
+        it.rescue().await;
+        let handed = it.scene.owner.hand_off(&third.hint()).await;
+        assert!(matches!(handed, Err(Error::HandoffFailed(HandoffOutcome::Clocks(_)))));
     });
 }
