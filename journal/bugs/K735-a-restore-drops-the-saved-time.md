@@ -1,6 +1,6 @@
 # K735: `restore` drops the saved time
 
-**Fixed for backups of 0.6.0, and open for those of 0.5.0.** Found by the tester of the operator's tools, a model, on real processes: the cases `restore/02` and `restore/06`.
+**Fixed.** Found by the tester of the operator's tools, a model, on real processes: the cases `restore/02` and `restore/06`.
 
 **How it showed.** Restored with two clocks 60 days ahead, a server purged a message that was seconds old, and its time stayed ahead. With right clocks, a message that was written while the time was in doubt was purged after the restore.
 
@@ -13,7 +13,7 @@ Saving only the time would have mended the first case. That was not built, since
 
 **Cost.** A backup that is over 10 minutes old is treated as an outage of that length, and one over 7 days old needs a witness or `confirm-time`.
 
-**What remains.** A backup that 0.5.0 took during a doubt does not say so. It was argued that this has no fix: its files are the same as those of a backup that was taken at the time which they show. Counting every old backup as doubtful would guess.
+**Backups of 0.5.0.** A backup that 0.5.0 took during a doubt does not say so. It was argued that this has no fix: its files are the same as those of a backup that was taken at the time which they show. Counting every old backup as doubtful would guess.
 
 **Tests.** In `wrong_boots`, both seen to lose the message: `a_restored_server_does_not_believe_clocks_that_are_far_ahead` and `what_a_backup_has_from_a_time_in_doubt_does_not_age_by_the_confirmation`. `backup/stored.rs` reads the old label.
 
@@ -29,4 +29,4 @@ Saving only the time would have mended the first case. That was not built, since
 | Do so only if the checkpoint's file is over ten minutes younger than its label's time, as it is in a doubt | A copy that drops file times pays the price above. Nothing is purged early. |
 | Have `restore` ask the operator whether the printed time is when it was taken | One more word |
 
-The second is the best. The expected failure is in `cli/released/restores.rs`. The backup itself is unchanged by the restore, and still has the text.
+The second is built, and its price is [K1450](K1450-a-copied-old-backup-purges-late.md). Its test in `cli/released/restores.rs` failed without it. It trusts the clock of the host that took the backup. The backup itself is unchanged by the restore, and still has the text.

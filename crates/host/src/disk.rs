@@ -95,6 +95,8 @@ pub trait File: Send + Sync + 'static {
 pub struct FileStat {
     /// Whether it has more than one name.
     pub is_linked: bool,
+    /// When it was last written, since the Unix epoch, if the system says.
+    pub written: Option<Duration>,
 }
 
 /// Tells a file from its copies. It outlasts a rename, a power cut and a move of the disk to another
@@ -221,7 +223,9 @@ impl File for fs::File {
     }
 
     fn stat(&self) -> io::Result<FileStat> {
-        Ok(FileStat { is_linked: self.metadata()?.nlink() > 1 })
+        let metadata = self.metadata()?;
+        let written = metadata.modified().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+        Ok(FileStat { is_linked: metadata.nlink() > 1, written })
     }
 }
 

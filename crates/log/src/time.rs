@@ -88,6 +88,14 @@ impl SavedTime {
         Self { time, doubts: Doubts { since: None, leaps }.with_outages(outages) }
     }
 
+    /// For a source that has not kept whether the time was in doubt: it was, if a clock then said `wall`
+    /// and that is a leap. Nothing shows since when, so any command may bear too early a time.
+    pub fn doubt_if_behind(&mut self, wall: Duration) {
+        if wall > Duration::from_secs(self.time.into()) + LEAP_MAX {
+            self.doubts.since = Some(0);
+        }
+    }
+
     /// Takes in the time of an entry, which may be later than the last save.
     pub fn reach(&mut self, time: u32) {
         self.time = self.time.max(time);

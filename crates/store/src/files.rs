@@ -15,6 +15,7 @@ use crate::manifest::Manifest;
 use crate::pack::PackId;
 use crate::{Life, StoreError};
 
+/// The file that lists a store's packs. Each batch writes it anew.
 pub const MANIFEST: &str = "manifest";
 /// Only a salvage reads it.
 const MANIFEST_COPY: &str = "manifest.copy";

@@ -20,7 +20,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use guildhall_host::is_device_error;
 
-pub use files::{is_note, is_part};
+pub use files::{MANIFEST, is_note, is_part};
 pub use pack_store::{Limits, PackStore};
 
 /// The largest value. A batch with a larger one is refused.

@@ -6,13 +6,15 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use guildhall_host::{Disk, Host};
+use guildhall_log::SavedTime;
 use guildhall_machine::history::Archive;
 use guildhall_machine::{Changes, View};
 use guildhall_protocol::{Tag, hash};
-use guildhall_store::PackStore;
+use guildhall_store::{MANIFEST, PackStore};
 
 use super::directory::{list, read};
 use super::part::Part;
@@ -60,22 +62,35 @@ pub async fn restore(
     let first = parts.iter().find(|part| part.label.is_some()).expect("a summary needs a label");
     let lay_out = |part: &Arc<Part>| {
         let (part, first, progress) = (part.clone(), first.clone(), progress.clone());
-        let (disk, config) = (disk.clone(), config.clone());
+        let (source, disk, config) = (host.disk.clone(), disk.clone(), config.clone());
         progress.expect(part.commits());
-        host.threads.bulk(move || lay_out((&part, &first), disk, &config, &progress))
+        host.threads.bulk(move || lay_out((&*source, &part, &first), disk, &config, &progress))
     };
     join_all(parts.iter().map(lay_out)).await.into_iter().collect::<Result<(), _>>()?;
     unmark().map(|()| summary)
 }
 
+/// A label of the first version does not say whether its time was in doubt. The time of its manifest
+/// does, unless a copy has lost that. Texts are then purged late, since a purge cannot be undone.
+fn saved_time(disk: &dyn Disk, part: &Part) -> Result<SavedTime, BackupError> {
+    let label = part.label()?;
+    let mut time = label.time.clone();
+    if label.is_single {
+        let stat = disk.open(&part.path.join(MANIFEST)).and_then(|file| file.stat());
+        time.doubt_if_behind(stat.ok().and_then(|it| it.written).unwrap_or(Duration::MAX));
+    }
+    Ok(time)
+}
+
 /// `first` is the first log that is not lost, and lends its label to one that is. Blocks.
 fn lay_out(
-    (part, first): (&Part, &Part),
+    (source, part, first): (&dyn Disk, &Part, &Part),
     disk: Arc<dyn Disk>,
     config: &Config,
     progress: &Progress,
 ) -> Result<(), BackupError> {
-    let label = part.label().or(first.label())?;
+    let labelled = if part.label.is_some() { part } else { first };
+    let (label, time) = (labelled.label()?, saved_time(source, labelled)?);
     let (settings, [current, sealed]) =
         (config.log_settings(part.log), config.store_directories(part.log));
     let failed = BackupError::disk(&config.directory);
@@ -95,8 +110,7 @@ fn lay_out(
     let name =
         hash(Tag::Server, &("restored", label.name, part.log, &part.lost_groups, &part.lost_files));
     let name = u64::from_le_bytes(std::array::from_fn(|index| name.0[index]));
-    let mark =
-        guildhall_log::lay_out(&*disk, &settings, label.time.clone(), name).map_err(failed)?;
+    let mark = guildhall_log::lay_out(&*disk, &settings, time, name).map_err(failed)?;
     let write = || {
         let archive = Archive::new(Arc::new(PackStore::open(disk, &current, &sealed)?));
         let mut writer = archive.writer();

@@ -1,6 +1,7 @@
 //! Backups that an earlier release took, and a server that it restored.
 
 use std::fs::File;
+use std::process::Command;
 use std::time::SystemTime;
 
 use guildhall::local::LocalServer;
@@ -69,7 +70,6 @@ fn keeps_message(world: &World, server: &mut LocalServer, backup: &str) -> bool 
 
 /// K735. Had the release taken it just now, with its time in doubt, only the files' times would differ.
 #[test]
-#[should_panic(expected = "K735: the fresh message was purged")]
 fn messages_in_a_backup_of_the_release_age_by_their_dates_unless_its_time_was_in_doubt() {
     for was_in_doubt in [false, true] {
         let world = World::new();
@@ -77,10 +77,25 @@ fn messages_in_a_backup_of_the_release_age_by_their_dates_unless_its_time_was_in
         for path in files(&world.path().join("backups")).keys().filter(|_| was_in_doubt) {
             File::open(path).unwrap().set_modified(SystemTime::now()).unwrap();
         }
-        let is_kept = keeps_message(&world, &mut ember, "backups/ember");
-        assert!(is_kept || !was_in_doubt, "K735: the fresh message was purged");
-        assert_eq!(is_kept, was_in_doubt);
+        assert_eq!(keeps_message(&world, &mut ember, "backups/ember"), was_in_doubt);
     }
+}
+
+#[test]
+#[should_panic(expected = "K1450: the message has outlived its retention")]
+fn messages_in_a_backup_of_the_release_that_was_copied_without_its_times_expire_on_time() {
+    let world = World::new();
+    let [mut ember] = upgraded(&world, ["ember"]);
+    let mut copy = Command::new("cp");
+    assert!(
+        copy.args(["-R", "backups", "copies"])
+            .current_dir(world.path())
+            .status()
+            .unwrap()
+            .success()
+    );
+    let is_kept = keeps_message(&world, &mut ember, "copies/ember");
+    assert!(!is_kept, "K1450: the message has outlived its retention");
 }
 
 #[test]
