@@ -94,4 +94,7 @@ One run each, on a busy machine.
 ## Still open
 
 HTTP/2's tables and the 70 MiB of a decoded frame are as they were, for lack of time. To free the tables a server would have to close each idle connection that once had many calls.
-Neither has a test: the first shows only in the allocator's count for a listener's threads, and the second is the size of an honest listing's proof.
+The second has no test, since it is the size of an honest listing's proof.
+
+**Expected failure** for the tables: `crates/net/tests/loopback/idle_memory.rs`, which counts the allocations of a listener's one thread.
+A user's idle connection keeps 44 kB after one call, and 299 kB after 256 at once. The limit on connections reckons 64 KiB for each.

@@ -1,7 +1,8 @@
 # K461: a join's median has risen
 
 **Narrowed.** The log's beat is gone, and a direct rush of 1,700 a second has a median of 14.4 ms where it had 18.9: see [group commit](../decisions/group-commit.md).
-`stampede-direct.toml` itself was void on the machines at hand, before and after, since its clients fill their cores. It has no expected failure, since only a benchmark shows it. What follows is the earlier record.
+`stampede-direct.toml` itself was void on the machines at hand, before and after, since its clients fill their cores. It has no expected failure, since only a benchmark shows it.
+No cause of the rest is known that a test could count, and the two figures are from different machines. A bound on requests or simulated time would fail for some other reason. What follows is the earlier record.
 
 | Median, ms | Before the work on the full house | After |
 |---|---|---|

@@ -64,4 +64,6 @@ A source took frames of 48 MiB on every call to a handoff's target or a standby:
 
 **Test.** `a_source_reads_no_long_answer_to_a_ping_or_a_piece_of_its_copy`, in `bounded/greed.rs`. Before, the source went on reading 95 answers that announced 41 MiB each.
 
-**Still open,** untried and with no test: an offer's answer may be 48 MiB, once for each handoff under way, and the list above. A chain that finds no room costs a lookup after a restart, and no answer is wrong.
+**Still open,** and untried: an offer's answer may be 48 MiB, once for each handoff under way, and the list above. A chain that finds no room costs a lookup after a restart, and no answer is wrong.
+
+**Expected failure** for the offer: `a_source_reads_no_more_of_the_answer_to_an_offer…`, in `crates/server/tests/known/mock_servers.rs`. A source that is told of 32 MiB of memory reads 40 MiB of one answer, for a group with one stream. The list has none.

@@ -15,3 +15,4 @@ A quota on the processor lets readers of history stall joins, by the kernel's do
 
 **That one is open.** No test in CI can show it: simulated work takes no time, and a real quota needs the right to make a control group.
 A fix would read the quota and pace the threads for history by the processor time that the others leave of it. It was not tried.
+A test with a made-up quota would judge its own model of the kernel, since the server reads no quota beyond its number of cores. So none was written.

@@ -1,6 +1,6 @@
 # K53: one user stalled every other group for a minute or more
 
-**Fixed.** Pages now [share one window](../decisions/a-window-for-pages.md), and the expected failure passes, in `server/paging.rs`. What follows is the earlier record.
+**Fixed, but for turns at the disk.** Pages now [share one window](../decisions/a-window-for-pages.md), and the expected failure passes, in `server/paging.rs`. What follows is the earlier record.
 
 **Found by** the tester of bad and greedy callers, a model, with the scripts `stress/09`, `10`, `11` and `16`.
 
@@ -24,3 +24,6 @@ connections of pages took a join from 55 ms to 787. That is an expected failure 
 **Tests**, each seen to fail with its fix taken out: `feeds_that_are_behind_take_turns_and_one_that_was_left_gets_none` and
 `a_tail_that_waits_for_minutes_is_never_silent_for_longer_than_an_idle_one` in `tail`, `a_read_that_nobody_awaits_any_more_is_not_begun` in `host`,
 `the_receipt_for_a_retry_costs_its_own_slot_and_not_its_block` in `replica`, and `tails_that_have_hung_up_delay_no_other_groups_tail` in `server`.
+
+**Expected failure** for turns at the disk: `crates/server/tests/known/disk_turns.rs`. It stands one reader, on simulated time, for the pool that takes reads in the order of their coming.
+One group asks for 40 old screens, and another's single one is answered after all 40. A home that follows many circles from far back has no test.

@@ -1,7 +1,12 @@
 # K55: Direct joins do not recover from a pause
 
 **The pause is fixed, and overload is narrowed**: see [the line before the handshake](../decisions/a-line-before-the-handshake.md). The expected failure now passes, in `server/overload.rs`. Far past capacity goodput still falls,
-which no test can show, since simulated work takes no time. `scripts/overload` does: [the latest figures](../decisions/group-commit.md#past-capacity). What follows is the earlier record.
+which no test can show, since simulated work takes no time. `scripts/overload` does: [the latest figures](../decisions/group-commit.md#past-capacity).
+
+One cause can be counted: joiners who wait dial more. Its **expected failure** is `crates/server/tests/known/swamped_servers.rs`, where 400 direct joins open 400 connections in calm, and 857 at four times what the links carry.
+The scarce thing there is packets, and the simulated handshake has no line, so that is not the real server's figure. What a waiting caller and a smaller batch cost the processor has no test.
+
+What follows is the earlier record.
 
 **Fixed for a server with room to spare. Open for one that is nearly full.** Found in the lab's runs, and again by a tester, a model, with their script `older/02`.
 

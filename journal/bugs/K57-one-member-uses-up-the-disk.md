@@ -129,3 +129,12 @@ A handoff's copy is still charged to no share, and has no test.
 **Test.** The expected failure is now an ordinary test in `bounded/disk_shares.rs`, and its crowd also sends leaves that are refused.
 
 A crowd can still keep others from retracting on a full disk. That, a copy's share and a home's room were not tried.
+
+## Expected failures for retractions and a home's room
+
+Both are in `crates/server/tests/known/crowds.rs`, on simulated time. Each first shows that the same request works with no crowd.
+
+- `a_member_can_retract_at_a_full_server…`: once 300 members have each had a purge refused, another's retraction gets `Full`.
+- `unread_snapshots_leave_room_at_a_home…`: beside one member's unread snapshots, another of that group gets `Unavailable` from their home.
+
+A copy's share still has none.

@@ -41,4 +41,6 @@ with 64 sockets, one user's made-up groups made the home answer another's lookup
 | **Charge a trunk to its opener until another user's request crosses it** | Built, in `home/src/sole_trunks.rs`. One user's may call a quarter of the replica's addresses. |
 
 **Fixed for one user's requests.** Past that they get `NotAllowed` and go direct, which on a home with few open files can be an honest user of many servers that nobody else there uses.
-Four accounts together can still take the sockets, as can a mock that hands each open tail's group on to another. Neither has a test.
+Four accounts together can still take the sockets, as can a mock that hands each open tail's group on to another. The second has no test.
+
+**Expected failure.** `four_users_trunks_leave_their_home_a_socket`, in `crates/server/tests/known/mock_servers.rs`. On simulated time it counts the mocks that a home with 64 sockets is calling at once: 16 for one user, and 64 for four.

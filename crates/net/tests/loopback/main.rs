@@ -3,6 +3,7 @@
 mod calls;
 mod failures;
 mod fixture;
+mod idle_memory;
 mod limits;
 mod pools;
 mod shedding;

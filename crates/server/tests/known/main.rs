@@ -9,7 +9,9 @@
 mod harness;
 
 mod blocked_writes;
+mod crowds;
 mod dead_links;
+mod disk_turns;
 mod equal_draws;
 mod greedy_users;
 mod healed_splits;
@@ -18,6 +20,7 @@ mod leaving;
 mod leftovers;
 mod lost_decisions;
 mod mistaken_words;
+mod mock_servers;
 mod old_seals;
 mod parted_handoffs;
 mod positions;
@@ -28,6 +31,7 @@ mod slow_phones;
 mod stage;
 mod stolen_moderators;
 mod strays;
+mod swamped_servers;
 mod told_losses;
 mod two_histories;
 mod wrong_clocks;

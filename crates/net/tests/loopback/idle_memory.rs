@@ -1,0 +1,69 @@
+//! An idle connection takes no more memory than a listener reckons for it.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use guildhall_host::{Call, Handler, Incoming, InlineThreads, Lane, Response, Route};
+use guildhall_net::{Identity, Limits, ServeOptions, listen, serve};
+use tokio::runtime::Builder;
+use tokio::sync::Barrier;
+
+use crate::fixture::*;
+
+const CONNECTIONS: usize = 4;
+
+/// Echoes requests, once so many are open together.
+struct Together(Barrier);
+
+impl Handler for Together {
+    fn handle(self: Arc<Self>, request: Incoming) -> Response {
+        stream::once(async move { (self.0.wait().await, request.body).1 }).boxed()
+    }
+}
+
+/// What a listener keeps for a user's connection that has had so many `calls` at once, and now has none.
+/// It alone runs on this thread, whose allocations are counted.
+fn bytes_kept_after(calls: usize) -> u64 {
+    let server = Builder::new_current_thread().enable_all().build().unwrap();
+    let users = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let listener = server.block_on(async { listen(([127, 0, 0, 1], 0).into()).unwrap() });
+    let (identity, address) = (Identity::new(&SEED), listener.local_addr().unwrap().to_string());
+    let (lane, route) = (Lane::Live, Route::Client);
+    let call =
+        Call { server: identity.key(), address: address.into(), lane, route, body: "hello".into() };
+    let (options, handler) =
+        (ServeOptions::new(Arc::new(InlineThreads)), Together(Barrier::new(calls)));
+    server.spawn(serve(listener, identity, options, Arc::new(handler)));
+    let connect = || {
+        let call = call.clone();
+        let user = users.spawn(async move {
+            let net = http_user();
+            for answer in join_all((0..calls).map(|_| fetch(&net, call.clone()))).await {
+                assert_eq!(answer.unwrap(), b"hello");
+            }
+            net
+        });
+        server.block_on(user).unwrap()
+    };
+    // The first one grows what all connections share.
+    let mut idle = Vec::with_capacity(CONNECTIONS + 1);
+    idle.push(connect());
+    let counted = allocation_counter::measure(|| idle.extend((0..CONNECTIONS).map(|_| connect())));
+    counted.bytes_current as u64 / CONNECTIONS as u64
+}
+
+#[test]
+#[should_panic(expected = "K14: an idle connection keeps more than is reckoned for it")]
+fn a_connection_that_once_had_many_calls_keeps_no_more_than_its_share_of_the_memory() {
+    let memory_bytes = 1 << 30;
+    let limits =
+        Limits { connections_max: usize::MAX, ..Limits::default() }.within_memory(memory_bytes);
+    let share = memory_bytes / limits.connections_max as u64;
+    let [modest, once_busy] = [1, limits.anonymous_calls_max as usize].map(bytes_kept_after);
+    assert!((1..=share).contains(&modest), "{modest} bytes");
+    assert!(
+        once_busy <= share,
+        "K14: an idle connection keeps more than is reckoned for it: {once_busy} bytes for {modest}"
+    );
+}
