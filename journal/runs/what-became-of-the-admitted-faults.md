@@ -33,7 +33,7 @@ A reading of 0.5.0's journal and manual, by a model, listed each fault that they
 | K55 | A backlog after a long outage | Open, not reached |
 | K63 | Readers take an entry twice | Fixed for audits. Open for other readers, after an attempt. |
 | K63 | A reader who skips misses a demotion | Impossible, unless the reader once read that commit |
-| K52, K14 | Memory that others can take | Fixed for a target's answers. The rest is open, with no test. |
+| K52, K14 | Memory that others can take | Fixed for a target's answers. The rest is open. |
 | K57 | Allowances on a full disk | Fixed for leaving, up to 32,768 memberships. Open for retractions and copies. |
 | K84, K53 | Trunks, and turns at the disk | Fixed for one user's requests. The rest is open. |
 | K341 | Old machines hold their successor | Changed by reasoning, and never reproduced. Open if both were reopened in one second. |
@@ -54,7 +54,7 @@ A reading of 0.5.0's journal and manual, by a model, listed each fault that they
 | K88, K31 | A restored home, and new addresses | Fixed |
 | K223 | The manual on holds | Fixed |
 | K546 | Drafts in another tab | Gone, by reading |
-| K600, K541 | Round trips over 3 s; `moveTo` | Open, not tried. Only K541 has an expected failure. |
+| K600, K541 | Round trips over 3 s; `moveTo` | K541 is fixed. K600 is open, not tried, with no test. |
 | K121 | A light tail's paging | Gone, by reading |
 | K61 | A former authority's receipts | Fixed if its successor calls. Open otherwise. |
 | K6, K67 | All disks go back | Narrowed by [the start rule](../decisions/the-start-rule-and-the-lease.md). Open. |
@@ -79,7 +79,7 @@ A reading of 0.5.0's journal and manual, by a model, listed each fault that they
 | K66 | A home reorders `submit` | Fixed |
 | K28 | A disputed circle | Fixed, but for a circle of the first few minutes |
 | K87, K49 | A stopped copy keeps purged text | Fixed for most messages and names. Open for a stream's present name and topic. |
-| K470, K442 | An emptied circle, with a standby away | Fixed for its name and topic. Argued impossible for its members. |
+| K470, K442 | An emptied circle, with a standby away | Fixed for its name and topic. Open for its members. |
 | K1, K205 | A trial's disk at an upgrade | Impossible, and upheld by a second reader, a model: both stories leave the same files |
 | K325 | One byte in a backup | Fixed |
 | K114, K321 | An operator's mistaken word | **Refuted** by a second reader, a model: a witness shows a mistaken `begin`, and members' heads could show a mistaken `--latest`. Open. |
@@ -91,7 +91,7 @@ A reading of 0.5.0's journal and manual, by a model, listed each fault that they
 | K522, K523 | Under 512 MiB, and HTTP/1.1 | Open, not reached |
 | K42, K63 | Names and floors of 0.4.0 | Impossible within the old hashes. A new start was not tried. |
 | K28 | Two pasts | Impossible |
-| K184 | A cut-off home's wait | Impossible at every distance. The idle 5 s were not reached. |
+| K184 | A cut-off home's wait | Impossible at every distance. The idle 5 s are open. |
 | K58 | A tail ends once | Fixed |
 | K32 | A lost founding | Fixed |
 | Tests | `stalls` and a join whose home said `Busy` ran out of time (K70) | **Not brought back.** The story passed, as did 52 such joins, four runs at once, on a busy machine. They took 14.7 to 17.3 s with a limit of 12 s for each request, so the home holds more than one of a join's. Open. |
@@ -129,13 +129,13 @@ A reading of 0.5.0's journal and manual, by a model, listed each fault that they
 | Z4 | Whether a joiner trusts a hint | Never for what is true. Nobody can know that they are current while they hear from nobody who knows better. The age of a vouch is K61. |
 | Z6 | Whether every other past leaves evidence | That it does, also one that is merely shorter (K1240), while the client has the signed head. |
 | Z7 | Whether a refused entry can be saved | Only after a source has lied, which looks like an entry that was never sent |
-| Z8 | What comes from below a floor | Also counts and seals, as both pages now say. A second reader, a model, [found](three-rewordings-read-again.md) that only counts are needed by all. |
+| Z8 | What comes from below a floor | Also counts. Seals are the open bug K1461. A second reader, a model, [found](three-rewordings-read-again.md) that only counts are needed by all. |
 | Z9 | Whether a thief can act after a replacement | That they cannot. K430 is an open bug. |
 | Z10 | Whether a session outlasts a hold | It does in both libraries. `tail` exits with the reason, as scripts expect. |
 | Z11 | A blocked write's exit code | 6, unless another copy may have landed. K797 is the rest. |
 | Z12 | How long a handoff pauses writes | 3 s. K57 is an open bug. |
 | Z13 | Whether a return brings a circle back | Only one that they were alone in. That is [a choice](three-rewordings-read-again.md), so that a moderator's kick destroys no saved commits. |
-| Z14 | Whether anything is half done | A retry finishes the join. A second reader, a model, [refuted](three-rewordings-read-again.md) that it must be so. Open. |
+| Z14 | Whether anything is half done | That nothing is. A second reader, a model, [refuted](three-rewordings-read-again.md) that a join must be. K1460 is narrowed, and open. |
 | Z15 | Whether a purge is for good | A copy cannot have a purge from after it was taken. The client repeats it. Both pages now say so. |
 | Z16 | What two lost replicas cost | Only what the third lacks. The README is mended. |
 | Z17 | A link and a heading in the changelog | Mended |
