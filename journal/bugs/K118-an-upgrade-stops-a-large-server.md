@@ -7,7 +7,7 @@
 **Cause.** The shares of [K52](K52-one-user-filled-the-memory.md) and [K57](K57-one-member-uses-up-the-disk.md) applied to what was already stored, and nothing showed them.
 
 **Fix.** In memory, a replica notes once what the groups held when it first had shares, and the limit lies 3/16 of the memory above that if the usual one does not.
-On the disk, a group is charged only for what it adds while room is scarce. `status` shows the footprint, names each group that is refused, and exits 3. [Limits](../../docs/limits.md#groups) has the figures.
+On the disk, a group is charged only for what it adds while room is scarce. `status` shows the footprint, names each group that is refused, and exits 3. [Limits](../../docs/reference/limits.md#groups) has the figures.
 
 | Option | Verdict |
 |---|---|

@@ -20,7 +20,7 @@ Its tests, seen to fail with the limits taken out, are `answers_that_an_authorit
 measure that refuses handoffs. A home with 8 MiB filed 12,288 records of made-up chains (`12`), and loaded them again at each start.
 
 **Fix.** Whatever is stored is booked at the proposer, against the footprint that copies already went by. No format changes, and old logs replay as they ran.
-[Limits](../../docs/limits.md#memory) has the figures.
+[Limits](../../docs/reference/limits.md#memory) has the figures.
 
 | Option for groups | Verdict |
 |---|---|

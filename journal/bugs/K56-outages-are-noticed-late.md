@@ -104,4 +104,4 @@ The tests are in `server/tests/server/idle_tails.rs`, whose first was the expect
 ## Not a fault: `older/51`
 
 It fails in most runs, at its last step: a tail that is opened just after a split has healed goes direct. With a pause of 1 to 5 s before that step it passed in six runs of six.
-The home has not yet dialled again, and truly says that it is cut off. The tail misses nothing. It goes back by [rule 9](../../docs/protocol.md#routing), which takes up to two minutes: in one run 55 s, and in another more than the 70 s that were watched.
+The home has not yet dialled again, and truly says that it is cut off. The tail misses nothing. It goes back by [rule 9](../../docs/spec/protocol.md#routing), which takes up to two minutes: in one run 55 s, and in another more than the 70 s that were watched.

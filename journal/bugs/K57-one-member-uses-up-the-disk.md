@@ -14,7 +14,7 @@ and a purge of everything, another group on disks of 4 MiB could not write 500 k
 **Cause.** The disk was one pool. A purge withholds only messages, since every fold needs the other entries.
 
 **Fix.** In the last quarter of the disk, a group adds only while as much is free as it has taken there. Entries that can never
-be purged stop much sooner than messages, and names before joins, so a flood of names keeps nobody out. [Limits](../../docs/limits.md#a-groups-share) has the figures.
+be purged stop much sooner than messages, and names before joins, so a flood of names keeps nobody out. [Limits](../../docs/reference/limits.md#a-groups-share) has the figures.
 
 | Option | Verdict |
 |---|---|

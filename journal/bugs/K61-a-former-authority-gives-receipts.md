@@ -11,7 +11,7 @@ in the true history, although the client had the new authority among its hints.
 **Cause.** A call asked nobody but the last authority that it knew, and its home. Only a session asked a hint, after a minute or two.
 
 **Fix.** Both libraries ask every hint for the chain beside a write or a snapshot, a join included, and hold the answer until those have spoken
-([the rule](../../docs/protocol.md#other-sources), `corroboration.rs` and `corroboration.ts`). Nothing changes on the wire.
+([the rule](../../docs/spec/protocol.md#other-sources), `corroboration.rs` and `corroboration.ts`). Nothing changes on the wire.
 
 | Option | Why not |
 |---|---|

@@ -24,7 +24,7 @@ What can be closed without a third party is closed: any replica of the source [t
 
 ## Fix
 
-The argument does not cover an owner who reaches both. Her client now [carries the rest](../../docs/protocol.md#parted-servers), while it waits for the handoff or when the order is repeated.
+The argument does not cover an owner who reaches both. Her client now [carries the rest](../../docs/spec/protocol.md#parted-servers), while it waits for the handoff or when the order is repeated.
 The target says what it holds, the source answers with the request that it would have sent, and the target imports that by its usual path. No decision moves, and neither server stores anything new.
 
 The parcels name every circle, so they are encrypted between the two tenure keys, which both servers know from the record. They are filled up to fixed sizes, or their length would count the hidden circles.

@@ -27,7 +27,7 @@ Both tests were seen to fail without the fix. `returns/4` passes, with and witho
 
 A device that never hears of the join cannot settle it. `returns/4` showed that with a second profile for the join and the leave.
 
-**Fix.** For 300 s after a `Leave`, the authority refuses its author's joins that may have been signed before it ([the rule](../../docs/protocol.md#calls)). A deadline that was guessed
+**Fix.** For 300 s after a `Leave`, the authority refuses its author's joins that may have been signed before it ([the rule](../../docs/spec/protocol.md#calls)). A deadline that was guessed
 dates nothing, so both libraries mark a join's first signing in its salt. The refusal is `DeadlineTooFar`, on which clients of 0.3.0 too sign anew. Only a call that is still running does that.
 The leaves follow from the stream's slots, as retries do, so no format changes and a handoff carries them. A checkpoint of 0.3.0 may not reach back to a leave, and replicas would then
 differ. For those the start is found by time.

@@ -3,7 +3,7 @@
 **Problem.** A retry is safe only until an entry's deadline, two minutes on. A model that wrote a tournament bot from the docs spent 30 of its 119 lines on a durable outbox, and 14 on storage. The page had a third outbox, in memory.
 
 **Design.** An item keeps one salt through all its signings. A commit's header has `H(author, H(salt))`, also once it is withheld, so one hash finds any signing. Each signing is stored before it leaves, in one atomic step
-with a merge. A new one is made only after a signed time past the last one's deadline, and a search that found nothing. No server changed. [The protocol](../../docs/protocol.md#an-outbox) has the rules.
+with a merge. A new one is made only after a signed time past the last one's deadline, and a search that found nothing. No server changed. [The protocol](../../docs/spec/protocol.md#an-outbox) has the rules.
 
 | Question | Options | Chosen, and why |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 **Problem.** A user was one key. In a trial as an owner, a lost key ended all handoffs for good, and a stolen moderator's key purged a group's history in 15 ms.
 Clearing a browser's data lost the member. The mend must cost a member who never replaces a key no signature, request or round trip in a join.
-[The protocol](../../docs/protocol.md#keys) has the rules.
+[The protocol](../../docs/spec/protocol.md#keys) has the rules.
 
 ## How a group learns the recovery key
 

@@ -1,7 +1,7 @@
 # The owner's mandate
 
 One signed word of the owner ends [an order](../bugs/K60-an-order-never-ends.md) and pins [the copy's heads](../bugs/K62-a-source-leaves-commits-out.md).
-[The protocol](../../docs/protocol.md#the-owners-mandate) has its rules.
+[The protocol](../../docs/spec/protocol.md#the-owners-mandate) has its rules.
 
 ## Why it goes straight to the target
 

@@ -5,7 +5,7 @@ both name and home: K80, K198, K199, K218 and K219, and K20 needed the same tabl
 every unanswered join after the next join and before a leave, three lists in the profile, a remembered name, and a search backwards through a circle.
 Each left a case open, since only a deadline dated an entry, and a clock can be wrong by any amount.
 
-**Design.** Each user has a count in each stream. An entry about their own place names it, and the fold demands equality. [The protocol](../../docs/protocol.md#turns) has the rule.
+**Design.** Each user has a count in each stream. An entry about their own place names it, and the fold demands equality. [The protocol](../../docs/spec/protocol.md#turns) has the rule.
 
 | Question | Options | Chosen, and why |
 |---|---|---|

@@ -425,7 +425,7 @@ Read by a model that wrote none of them, each against its commit.
 | A relay's false skips (`8346a1b2`) | **It says less, as the home does:** a changed skip must miss the signed head, where it had to be refused. The reader's check of the signature is then the guard. |
 | The order of replicas in TypeScript (`46f7fd2b`) | Stricter: all six orders |
 
-That reader changed two rules, and **nobody else has read those**: the judge now counts the guard's lifting as a warrant, as [the protocol](../../docs/protocol.md#warrants) does,
+That reader changed two rules, and **nobody else has read those**: the judge now counts the guard's lifting as a warrant, as [the protocol](../../docs/spec/protocol.md#warrants) does,
 and the simulation judges a false run [by the target's readiness](../bugs/K525-a-false-run-kept-the-remainder-out.md).
 
 ## The libraries' outbox, and the page

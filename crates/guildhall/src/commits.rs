@@ -38,7 +38,7 @@ pub fn bytes_json(bytes: &[u8]) -> Value {
     }
 }
 
-/// One flat object. docs/scripting.md lists its fields.
+/// One flat object. docs/reference/scripting.md lists its fields.
 pub fn to_json(commit: &Commit) -> impl serde::Serialize {
     #[derive(serde::Serialize)]
     struct Row {

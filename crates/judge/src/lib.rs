@@ -14,7 +14,7 @@
 //! than the record, such as a deadline or a search of the disks, belongs to the caller, who counts
 //! it in the same [`Verdict`].
 
-// Most fields are named for the protocol's own, which `docs/protocol.md` describes.
+// Most fields are named for the protocol's own, which `docs/spec/protocol.md` describes.
 #![allow(missing_docs)]
 
 pub mod fold;

@@ -13,7 +13,7 @@ pub const FORMAT_VERSION: u8 = FORMAT_3;
 pub const FORMAT_1: u8 = 1;
 /// Invites have makers, and a place in a circle is offered.
 pub const FORMAT_2: u8 = 2;
-/// See `docs/protocol.md`, "Formats".
+/// See `docs/spec/protocol.md`, "Formats".
 pub const FORMAT_3: u8 = 3;
 
 /// Bytes that are not the canonical encoding of the expected type.

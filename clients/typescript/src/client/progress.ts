@@ -1,4 +1,4 @@
-// How far one stream has been handed to the application, and the rules that move it. `docs/protocol.md` has them, and
+// How far one stream has been handed to the application, and the rules that move it. `docs/spec/protocol.md` has them, and
 // `vectors/cursors.json` holds both clients to them.
 
 import { indexOf, type Numbering } from "../rules/positions.js";

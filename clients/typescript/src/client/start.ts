@@ -1,4 +1,4 @@
-// Where a session starts a stream. `docs/protocol.md` has the rule, and `vectors/starts.json` holds both clients to it.
+// Where a session starts a stream. `docs/spec/protocol.md` has the rule, and `vectors/starts.json` holds both clients to it.
 
 import { indexOf } from "../rules/positions.js";
 import { type Cursor, capped, cursorAt, type Progress, raised, smaller } from "./progress.js";

@@ -1,6 +1,6 @@
 // Which way each of one client's requests and tails goes, and when. There is no I/O and no clock here.
 //
-// `docs/protocol.md` has the rule, and `vectors/routes.json` holds both libraries to it.
+// `docs/spec/protocol.md` has the rule, and `vectors/routes.json` holds both libraries to it.
 
 import { Request } from "./request.js";
 import { afterAnswer, type Detour, detour, Route, STREAK } from "./route.js";

@@ -1,4 +1,4 @@
-// Read markers. `docs/protocol.md` has their rules, and `vectors/markers.json` holds both clients to them.
+// Read markers. `docs/spec/protocol.md` has their rules, and `vectors/markers.json` holds both clients to them.
 
 import { decode, encode, fixed, type Infer, struct, u32, u64 } from "../wire/bcs.js";
 

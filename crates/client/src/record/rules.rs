@@ -1,4 +1,4 @@
-//! What to do with a write next. `docs/protocol.md` has the rules, and `vectors/outbox.json` holds
+//! What to do with a write next. `docs/spec/protocol.md` has the rules, and `vectors/outbox.json` holds
 //! both clients to them.
 
 use guildhall_protocol::{Quota, Refusal, Time};

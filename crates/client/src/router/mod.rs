@@ -1,6 +1,6 @@
 //! Which way each request and tail goes, and when. There is no I/O and no clock here.
 //!
-//! `docs/protocol.md` has the rule, and `vectors/routes.json` holds both libraries to it. Whatever
+//! `docs/spec/protocol.md` has the rule, and `vectors/routes.json` holds both libraries to it. Whatever
 //! one client does in trouble, all the users of a home do at once.
 
 mod events;

@@ -1,4 +1,4 @@
-//! Where a session starts a stream. `docs/protocol.md` has the rule, and `vectors/starts.json` holds
+//! Where a session starts a stream. `docs/spec/protocol.md` has the rule, and `vectors/starts.json` holds
 //! both clients to it.
 
 use guildhall_protocol::index_of;

@@ -1,5 +1,5 @@
 //! How far one stream has been handed to the application, and the rules that move it.
-//! `docs/protocol.md` has them, and `vectors/cursors.json` holds both clients to them.
+//! `docs/spec/protocol.md` has them, and `vectors/cursors.json` holds both clients to them.
 
 use std::ops::Range;
 

@@ -1,5 +1,5 @@
 //! What a reader remembers of the way that a cursor has come, so that it can follow a loss which
-//! changes the user's membership. `docs/protocol.md` has the rules, and `vectors/trails.json` holds
+//! changes the user's membership. `docs/spec/protocol.md` has the rules, and `vectors/trails.json` holds
 //! both clients to them.
 
 use std::collections::BTreeMap;

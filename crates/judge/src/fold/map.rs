@@ -1,4 +1,4 @@
-//! The root of a Merkle map, as `docs/protocol.md` defines it.
+//! The root of a Merkle map, as `docs/spec/protocol.md` defines it.
 
 use aws_lc_rs::digest::{SHA256, digest};
 use serde::Serialize;

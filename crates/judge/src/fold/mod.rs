@@ -1,4 +1,4 @@
-//! What a stream's commits add up to. It follows `docs/protocol.md`, and shares no code with the
+//! What a stream's commits add up to. It follows `docs/spec/protocol.md`, and shares no code with the
 //! product's fold.
 
 mod map;

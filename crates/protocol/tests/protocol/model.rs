@@ -1,4 +1,4 @@
-//! The fold's table from `docs/protocol.md`, over plain collections and without hashes.
+//! The fold's table from `docs/spec/protocol.md`, over plain collections and without hashes.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -175,7 +175,7 @@ fn spell_salts(value: &mut Value) {
     }
 }
 
-/// The name that `docs/protocol.md` gives a failure.
+/// The name that `docs/spec/protocol.md` gives a failure.
 pub fn name_of(lie: &Lie) -> String {
     match lie {
         Lie::Chain(error) => format!("Chain.{}", variant(error)),

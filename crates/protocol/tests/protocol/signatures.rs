@@ -47,7 +47,7 @@ fn small_order_encodings() -> Vec<[u8; 32]> {
     encodings
 }
 
-/// Claims, each with whether the rule in `docs/protocol.md` makes it valid.
+/// Claims, each with whether the rule in `docs/spec/protocol.md` makes it valid.
 pub fn odd_claims() -> Vec<(String, Claim, bool)> {
     let (secret, nonce) = (Scalar::from(0x1234_5678u64), Scalar::from(0x9abc_def0u64));
     let (a, r) = (point(secret, 0), point(nonce, 0));

@@ -1,4 +1,4 @@
-//! The worst cases of `docs/limits.md`, run on one machine with a real store. Memory is counted by
+//! The worst cases of `docs/reference/limits.md`, run on one machine with a real store. Memory is counted by
 //! the allocator, and work by the bytes that are allocated or written, so no test reads a clock.
 
 mod checkpoints;

@@ -1,4 +1,4 @@
-// What to do with a write next. `docs/protocol.md` has the rules, and `vectors/outbox.json` holds both clients to them.
+// What to do with a write next. `docs/spec/protocol.md` has the rules, and `vectors/outbox.json` holds both clients to them.
 
 import { encode } from "../../wire/bcs.js";
 import { Content } from "../../wire/entries.js";
