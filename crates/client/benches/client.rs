@@ -100,6 +100,7 @@ async fn start(directory: &Path, replicas: usize) -> Result<Hint> {
             groups: Allow::Anyone,
             handoffs: Allow::Nobody,
             quotas: guildhall_server::MemberQuotas::NONE,
+            witness: None,
         };
         let identity = Identity::new(key.seed());
         async move {

@@ -70,6 +70,7 @@ impl LocalServer {
         let governs = if replicas == 1 { Who::Nobody } else { Who::Anyone };
         let draft = Draft {
             name: name.into(),
+            witness: None,
             allow: Allowed {
                 registrations: Who::Anyone,
                 groups: governs.clone(),

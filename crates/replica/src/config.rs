@@ -58,6 +58,8 @@ pub struct Config {
     pub handoffs: Allow,
     /// What one member may use in one group.
     pub quotas: crate::MemberQuotas,
+    /// Another server, which helps to decide who may sign for this one's groups.
+    pub witness: Option<Hint>,
 }
 
 impl Config {

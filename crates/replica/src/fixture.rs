@@ -21,5 +21,6 @@ pub fn config() -> Config {
         groups: Allow::Nobody,
         handoffs: Allow::Anyone,
         quotas: Default::default(),
+        witness: None,
     }
 }

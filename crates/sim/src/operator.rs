@@ -158,6 +158,7 @@ impl Operator {
             groups: Allow::Anyone,
             handoffs: Allow::Anyone,
             quotas: Default::default(),
+            witness: None,
         }
     }
 

@@ -55,6 +55,7 @@ pub fn config(name: &str, replicas: usize, replica: usize) -> Config {
         groups: Allow::Anyone,
         handoffs: Allow::Anyone,
         quotas: Default::default(),
+        witness: None,
     }
 }
 

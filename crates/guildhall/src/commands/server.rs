@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use guildhall_host::{Clock, SystemClock};
-use guildhall_protocol::{SecretKey, Time};
+use guildhall_protocol::{Hint, SecretKey, Time};
 use guildhall_server::Doubt;
 use serde_json::json;
 
@@ -94,6 +94,9 @@ pub struct Init {
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
     #[arg(default_value = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402")]
     replicas: Vec<Address>,
+    /// Another server, which helps to decide who may sign for this one's groups
+    #[arg(long, value_name = "KEY@HOST:PORT,...")]
+    witness: Option<Hint>,
     /// Replica 0's operator port, on loopback. The others follow it
     #[arg(long, value_name = "PORT", default_value_t = 7410)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=65533))]
@@ -225,12 +228,21 @@ impl Recipient {
 
 impl Init {
     fn run(self, output: Output) -> Outcome {
-        let Self { directory, name, replicas, operator_port, registrations, groups, handoffs } =
-            self;
+        let Self {
+            directory,
+            name,
+            replicas,
+            witness,
+            operator_port,
+            registrations,
+            groups,
+            handoffs,
+        } = self;
         let replica =
             |(address, port)| DraftReplica { address, operator: loopback(port), web: None };
         let draft = Draft {
             name,
+            witness,
             allow: Allowed { registrations, groups, handoffs },
             web_url: None,
             replicas: replicas.into_iter().zip(operator_port..=u16::MAX).map(replica).collect(),
@@ -244,6 +256,9 @@ impl Init {
         }
         if config.allow == Allowed::default() {
             output.note("It admits nobody until you change [allow] in that file.");
+        }
+        if config.witness.is_none() && config.replicas.len() > 1 {
+            output.note("It has no witness. Name any other server as `witness` in that file.");
         }
         output.note("Members know it as:");
         output.done(json!({ "server": hint.to_string(), "config": path.to_string_lossy() }), hint);

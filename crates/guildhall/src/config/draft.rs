@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::Path;
 
-use guildhall_protocol::Hint;
+use guildhall_protocol::{Hint, PublicKey};
 
 use super::{Address, Allowed, Config, FILE_NAME};
 use crate::failure::{Failure, Outcome};
@@ -13,6 +13,7 @@ use crate::files;
 #[allow(missing_docs)]
 pub struct Draft {
     pub name: String,
+    pub witness: Option<Hint>,
     pub allow: Allowed,
     pub web_url: Option<String>,
     pub replicas: Vec<DraftReplica>,
@@ -28,11 +29,16 @@ pub struct DraftReplica {
 
 impl Draft {
     pub(super) fn render(&self) -> String {
+        let witness = match &self.witness {
+            Some(hint) => format!("witness = {}", toml::Value::from(hint.to_string())),
+            None => format!("# witness = \"{}@witness.example.org:7400\"", PublicKey::ZERO),
+        };
         // The name goes in last, because it may itself look like a placeholder.
         let mut text = include_str!("template.toml")
             .replace("{registrations}", &self.allow.registrations.to_toml().to_string())
             .replace("{groups}", &self.allow.groups.to_toml().to_string())
             .replace("{handoffs}", &self.allow.handoffs.to_toml().to_string())
+            .replace("{witness}", &witness)
             .replace("{name}", &toml::Value::from(self.name.as_str()).to_string());
         for DraftReplica { address, operator, web } in &self.replicas {
             text += &format!("\n[[replica]]\naddress = \"{address}\"\n");

@@ -40,6 +40,7 @@ pub struct Config {
     pub logs: Option<u8>,
     public_addresses: Option<Vec<Text<Address>>>,
     pub allow_private_addresses: Option<bool>,
+    pub witness: Option<Text<Hint>>,
     #[serde(default)]
     pub allow: Allowed,
     #[serde(default)]

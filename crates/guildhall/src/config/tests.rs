@@ -79,7 +79,8 @@ fn a_draft_reads_back_with_its_examples_switched_on() {
         web: None,
     };
     let replicas = ["a", "b", "c"].map(replica).into();
-    let draft = Draft { name: "\"{groups}\"".into(), allow, web_url: None, replicas };
+    let draft =
+        Draft { name: "\"{groups}\"".into(), witness: None, allow, web_url: None, replicas };
     let text = draft.render();
     let is_example =
         |line: &&str| line.contains(" = ") || ["[quotas]", "[web]", "[[front]]"].contains(line);
@@ -87,7 +88,7 @@ fn a_draft_reads_back_with_its_examples_switched_on() {
     let config = parse(&lines.collect::<Vec<_>>().join("\n")).unwrap();
     assert_eq!((&config.name.0, &config.allow), (&draft.name, &draft.allow));
     assert_eq!((config.logs, config.certificate_files().is_some()), (Some(3), true));
-    assert_eq!(config.fronts.len(), 1);
+    assert_eq!((config.fronts.len(), config.witness.is_some()), (1, true));
     assert_eq!(config.quotas.of_addresses(), guildhall_host::AddressQuotas::default());
     assert_eq!(config.quotas.of_members().bytes, guildhall_server::MemberQuotas::default().bytes);
 }

@@ -246,5 +246,6 @@ pub fn server_config(config: &Config, replica: usize, key: SecretKey) -> guildha
         groups: allow(&config.allow.groups),
         handoffs: allow(&config.allow.handoffs),
         quotas: config.quotas.of_members(),
+        witness: config.witness.as_ref().map(|it| it.0.clone()),
     }
 }

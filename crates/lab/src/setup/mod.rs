@@ -203,6 +203,7 @@ impl Setup<'_> {
             groups: Allow::Anyone,
             handoffs: Allow::Anyone,
             quotas: Default::default(),
+            witness: None,
         }
     }
 }

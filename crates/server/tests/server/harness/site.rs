@@ -42,6 +42,7 @@ pub fn config(name: &str, replicas: usize) -> Config {
         groups: Allow::Anyone,
         handoffs: Allow::Anyone,
         quotas: QUOTAS.get(),
+        witness: None,
     }
 }
 

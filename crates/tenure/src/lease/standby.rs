@@ -1,0 +1,196 @@
+//! The standby's row.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Answer, Attempt, Heard, Nonce, Output, Party, Question, Standing, Terms};
+
+/// Lies in the log of the group's copy, which thus decides between a rescue and its cancellation.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Standby<W> {
+    nonce: Nonce,
+    terms: Terms<W>,
+    stage: Stage,
+    attempt: Option<Attempt>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+enum Stage {
+    /// It has not heard the authority.
+    New,
+    /// It has not heard the witness. A row before this one may have stored a dismissal that has begun.
+    Checking {
+        is_dismissing: bool,
+    },
+    Following,
+    /// A word is out that a row before this one asked for. That rescue may have served.
+    Orphaned,
+    Dismissed,
+    Rescued,
+}
+
+/// What changes a [`Standby`].
+#[allow(missing_docs)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum StandbyInput<W> {
+    /// The authority's question.
+    Asked(Question<W>),
+    /// The witness has answered the row `asker`, when that had the terms with this serial.
+    Checked { asker: Nonce, serial: u32, has_word: bool },
+    /// The chain has ended the appointment.
+    Dismiss,
+    /// Begins a rescue, unless one is under way.
+    Begin(Attempt),
+    /// The rescue has failed once this is stored.
+    Cancel(Attempt),
+    /// The group goes on here.
+    Serve,
+}
+
+/// What keeps the authority from signing beside a rescue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Fence {
+    /// Its own word, so the rescue may serve at once.
+    Authority,
+    /// The word of each witness. The rescue may serve a whole lease after this was first seen.
+    Witnesses,
+}
+
+impl<W: Clone + PartialEq> Standby<W> {
+    /// One that has no say yet.
+    pub fn new(nonce: Nonce) -> Self {
+        Self { nonce, terms: Terms::NONE, stage: Stage::New, attempt: None }
+    }
+
+    /// The rescue that is under way.
+    pub fn attempt(&self) -> Option<Attempt> {
+        self.attempt
+    }
+
+    /// The witnesses whose words a rescue needs. `None` if the authority may sign without a lease.
+    pub fn witnesses(&self) -> Option<impl Iterator<Item = &W>> {
+        let is_bound = self.terms.witness.is_some() && self.terms.next.is_some();
+        (is_bound && self.may_rescue()).then(|| self.terms.witnesses())
+    }
+
+    fn may_rescue(&self) -> bool {
+        matches!(self.stage, Stage::Following | Stage::Orphaned)
+    }
+
+    /// The row after `input`.
+    pub fn handle(mut self, input: StandbyInput<W>) -> Self {
+        let is_following = self.stage == Stage::Following && self.attempt.is_none();
+        match input {
+            StandbyInput::Asked(Question::Terms { terms, standing, echo }) => match self.stage {
+                Stage::New if echo == Some(self.nonce) => {
+                    let is_dismissing = standing == Standing::Dismissing;
+                    self.stage = match standing {
+                        Standing::Fenced(_) => Stage::Orphaned,
+                        _ if terms.witness.is_some() => Stage::Checking { is_dismissing },
+                        Standing::Dismissing => Stage::Dismissed,
+                        _ => Stage::Following,
+                    };
+                    self.terms = terms;
+                }
+                _ if is_following && standing == Standing::Dismissing => {
+                    self.stage = Stage::Dismissed
+                }
+                _ if is_following && terms.serial > self.terms.serial => self.terms = terms,
+                // A person has given the witness up, and taken the risk.
+                Stage::Checking { .. }
+                    if terms.serial > self.terms.serial && terms.witness.is_none() =>
+                {
+                    (self.terms, self.stage) = (terms, Stage::Following);
+                }
+                _ => {}
+            },
+            StandbyInput::Checked { asker, serial, has_word }
+                if (asker, serial) == (self.nonce, self.terms.serial) =>
+            {
+                self.stage = match self.stage {
+                    Stage::Checking { .. } if has_word => Stage::Orphaned,
+                    Stage::Checking { is_dismissing: true } => Stage::Dismissed,
+                    Stage::Checking { is_dismissing: false } => Stage::Following,
+                    stage => stage,
+                };
+            }
+            StandbyInput::Dismiss if is_following => self.stage = Stage::Dismissed,
+            StandbyInput::Begin(attempt) if self.may_rescue() => {
+                self.attempt.get_or_insert(attempt);
+            }
+            StandbyInput::Cancel(attempt) if self.attempt == Some(attempt) => self.attempt = None,
+            StandbyInput::Serve => (self.stage, self.attempt) = (Stage::Rescued, None),
+            _ => {}
+        }
+        self
+    }
+
+    /// What it says to the authority.
+    pub fn answer(&self) -> Answer<W> {
+        match (self.stage, self.attempt) {
+            (Stage::New, _) => Answer::Who(self.nonce),
+            (Stage::Checking { .. }, _) => Answer::Abstain,
+            (Stage::Following, None) => Answer::Renewed(Some(self.terms.clone())),
+            (Stage::Dismissed, _) => Answer::Dismissed,
+            (Stage::Following | Stage::Orphaned | Stage::Rescued, _) => Answer::Refused,
+        }
+    }
+
+    /// It `is_appointed` until the chain ends the appointment.
+    pub fn poll(
+        &self,
+        is_appointed: bool,
+        heard: impl Fn(Party<&W>) -> Option<Heard<W>>,
+    ) -> Vec<Output<W, StandbyInput<W>>> {
+        let ask = |party: Party<&W>| {
+            let last = heard(party.clone());
+            let mut release = match last.as_ref().map(|it| &it.answer) {
+                Some(Answer::Words { attempts, .. }) => attempts.clone(),
+                _ => Vec::new(),
+            };
+            release.retain(|it| self.stage == Stage::Following && Some(*it) != self.attempt);
+            let (asker, attempt, echo) = (self.nonce, self.attempt, last.and_then(Heard::echo));
+            Output::Ask(party.cloned(), Question::Fence { asker, attempt, release, echo })
+        };
+        let mut outputs = Vec::new();
+        if self.may_rescue() {
+            outputs.extend(self.terms.witnesses().map(Party::Witness).map(ask));
+            outputs.push(ask(Party::Authority));
+        }
+        if let (Stage::Checking { .. }, Some(witness)) = (self.stage, &self.terms.witness) {
+            outputs.push(ask(Party::Witness(witness)));
+            if let Some((attempts, _)) = self.words(heard(Party::Witness(witness))) {
+                let (asker, serial, has_word) =
+                    (self.nonce, self.terms.serial, !attempts.is_empty());
+                outputs.push(Output::Store(StandbyInput::Checked { asker, serial, has_word }));
+            }
+        }
+        if !is_appointed && self.stage == Stage::Following && self.attempt.is_none() {
+            outputs.push(Output::Store(StandbyInput::Dismiss));
+        }
+        outputs
+    }
+
+    /// The words in an answer to this very row, and whether they bind.
+    fn words(&self, heard: Option<Heard<W>>) -> Option<(Vec<Attempt>, bool)> {
+        match heard? {
+            Heard {
+                question: Question::Fence { asker, .. },
+                answer: Answer::Words { attempts, are_binding },
+                ..
+            } if asker == self.nonce => Some((attempts, are_binding)),
+            _ => None,
+        }
+    }
+
+    /// What the rescue that is under way has been promised so far.
+    pub fn fence(&self, heard: impl Fn(Party<&W>) -> Option<Heard<W>>) -> Option<Fence> {
+        let attempt = self.attempt?;
+        let has_promised = |party| {
+            self.words(heard(party)).is_some_and(|(words, binds)| binds && words.contains(&attempt))
+        };
+        if has_promised(Party::Authority) {
+            return Some(Fence::Authority);
+        }
+        self.witnesses()?.map(Party::Witness).all(has_promised).then_some(Fence::Witnesses)
+    }
+}

@@ -1,0 +1,86 @@
+//! The witness's row. It holds nothing of the group, not even its id.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Answer, Attempt, Nonce, Question, Standing};
+
+/// A standby releases each word once its rescue has failed, so only a few are ever out.
+const WORDS_MAX: usize = 8;
+
+/// Stores whichever comes first, a word or the dismissal.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Witness {
+    nonce: Nonce,
+    has_heard_authority: bool,
+    has_heard_standby: bool,
+    words: Vec<Attempt>,
+    is_dismissed: bool,
+}
+
+impl Witness {
+    /// One that has no say yet.
+    pub fn new(nonce: Nonce) -> Self {
+        Self {
+            nonce,
+            has_heard_authority: false,
+            has_heard_standby: false,
+            words: Vec::new(),
+            is_dismissed: false,
+        }
+    }
+
+    /// The row after `question`.
+    pub fn handle<W>(mut self, question: &Question<W>) -> Self {
+        match question {
+            Question::Renew { standing, echo }
+                if self.has_heard_authority || *echo == Some(self.nonce) =>
+            {
+                // A row before this one may have stored the dismissal, whatever words are out now.
+                let is_first = self.words.is_empty() || !self.has_heard_authority;
+                self.is_dismissed |= *standing == Standing::Dismissing && is_first;
+                self.has_heard_authority = true;
+            }
+            Question::Fence { attempt, release, echo, .. }
+                if self.has_heard_standby || *echo == Some(self.nonce) =>
+            {
+                self.words.retain(|it| !release.contains(it));
+                // It may likewise have given the word.
+                let is_first = !self.is_dismissed || !self.has_heard_standby;
+                let is_new =
+                    |it: &Attempt| !self.words.contains(it) && self.words.len() < WORDS_MAX;
+                self.words.extend(attempt.filter(|it| is_first && is_new(it)));
+                self.has_heard_standby = true;
+            }
+            _ => {}
+        }
+        self
+    }
+
+    /// What it says to `question`, once it has handled that.
+    pub fn answer<W>(&self, question: &Question<W>) -> Answer<W> {
+        match question {
+            Question::Fence { .. } if !self.has_heard_standby => Answer::Who(self.nonce),
+            Question::Fence { .. } => Answer::Words {
+                attempts: self.words.clone(),
+                are_binding: self.has_heard_authority && !self.is_dismissed,
+            },
+            _ if !self.has_heard_authority => Answer::Who(self.nonce),
+            _ if !self.words.is_empty() => Answer::Refused,
+            _ if !self.has_heard_standby => Answer::Abstain,
+            _ if self.is_dismissed => Answer::Dismissed,
+            _ => Answer::Renewed(None),
+        }
+    }
+
+    /// Whether the row may go, now that the asker of `question` has stopped asking that. A word stays
+    /// for good, for a standby that goes back to before its rescue.
+    pub fn ends_with<W>(&self, question: &Question<W>) -> bool {
+        self.words.is_empty()
+            && match question {
+                Question::Fence { .. } => true,
+                // The authority may have handed the group on.
+                Question::Renew { .. } => self.is_dismissed || !self.has_heard_standby,
+                Question::Peek | Question::Terms { .. } => false,
+            }
+    }
+}

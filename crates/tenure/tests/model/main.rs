@@ -1,0 +1,5 @@
+//! Exhaustive searches of this crate's state machines.
+
+mod exchange;
+mod lease;
+mod search;
