@@ -118,3 +118,20 @@ The rest is the expected failure in `known/wrong_clocks.rs`. It replaces the tes
 ## The expected failures today
 
 `known/wrong_clocks.rs` has one each for the invite that two clocks end, the handoff that they hold up, and the purge to which a witness agrees. That of the wrong replica is in `saved/divergence.rs`.
+
+## A witness that is ahead too
+
+**Fixed.** [Only the operator's word lets a leap purge](../decisions/what-is-due.md#whose-word-makes-a-leap-count). The expected failure has become `a_leap_that_a_witness_agrees_to_purges_nothing_until_the_operator_does`.
+
+## Invites and handoffs after two wrong clocks: no fix
+
+A server with no witness starts, and two of its clocks say that six days have passed. In one world they have. In the other they have not. Its disks, clocks and messages are the same in both, for as long as the clocks stay wrong.
+
+Each commit needs a date, dates never fall, and the fold ends an invite by them. So the server has two choices, whatever else is designed:
+
+| It dates commits by | In the first world | In the second |
+|---|---|---|
+| Its clocks | All is right. | Invites end early, and the group is ahead of other servers. |
+| The time at which it stopped | Every date is wrong, and no invite is made or ends and no handoff begins, until an operator comes. | All is right. |
+
+The first world is every lone server after a night off. The second takes two wrong clocks, which is past the one that is promised. Any wait before the leap only moves the line. The three tests in `known/wrong_clocks.rs` show what it costs.

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use guildhall_flow::WAIT_LIMIT;
-use guildhall_machine::{Command, Known, Outcome, Phase, TenureId, TenureState, Write, Written};
+use guildhall_machine::{
+    Command, Due, Known, Outcome, Phase, TenureId, TenureState, Write, Written,
+};
 use guildhall_protocol::{
     Ask, ByUser, Chain, Contact, Content, Frame, HandoffOutcome, Hash, Head, Problem, Refusal,
     Signed, Statement, Verdict, Wanted,
@@ -271,8 +273,10 @@ impl LocalTenure {
     /// its making, since its lifetime was counted from the time that is in doubt. While the leap is
     /// about to be followed no invite is made at all, since that would cut any short.
     async fn check_invites(&self, writes: &[Write]) -> Answer<()> {
-        let Some(claimed) = self.shard().log.unconfirmed_time() else { return Ok(()) };
-        let cut = self.current().await?;
+        if self.shard().log.unconfirmed_time().is_none() {
+            return Ok(());
+        }
+        let (cut, time) = (self.current().await?, self.shard().time());
         let is_leap_near = self.shard().log.leap_wait_s().is_some();
         let expiry = |Write { addressed, .. }: &Write| {
             let key = match &addressed.entry.content {
@@ -285,7 +289,8 @@ impl LocalTenure {
             let state = cut.group.streams.get(&addressed.stream)?.state();
             Some(state.live_invite(key, cut.time)?.expires)
         };
-        match writes.iter().filter_map(expiry).any(|expires| expires < claimed) {
+        match writes.iter().filter_map(expiry).any(|last| cut.group.due(last, 1, &time) != Due::No)
+        {
             true => Err(Problem::Unavailable.into()),
             false => Ok(()),
         }

@@ -181,14 +181,14 @@ impl<M: Machine> Log<M> {
         self.0.replica.time.lock().leaps()
     }
 
-    /// What the time has leapt over after a stop of all replicas, with nobody else's word for it, up
+    /// What the time has leapt over after a stop of all replicas, without the operator's word for it, up
     /// to the last call of [`Self::now`]. Earlier commands may not have aged by that much.
     pub fn outages(&self) -> Vec<Range<u32>> {
         self.0.replica.time.lock().outages.spans().to_vec()
     }
 
-    /// Takes another server's word that it is `time`, which confirms those if the clocks say so too.
-    /// If they are far ahead of it after a stop, they are not followed.
+    /// Takes another server's word that it is `time`, after a stop. Clocks that say so too are
+    /// followed at once, and those that are far ahead of it are not.
     pub fn hear_witness(&self, time: u32) {
         self.0.replica.time.lock().hear_witness(self.0.replica.host.clock.wall(), time);
     }

@@ -1,7 +1,7 @@
 //! The leaps that the time has made after a stop of all replicas, on the word of their clocks alone.
 //!
 //! Clocks that start days ahead read just as right ones do after an outage of that length. The time
-//! follows them, but a purge cannot be undone. So nothing ages by such a leap until someone else agrees.
+//! follows them, but a purge cannot be undone. So nothing ages by such a leap until the operator agrees.
 
 use std::ops::Range;
 
@@ -14,7 +14,7 @@ const OUTAGES_KEPT: usize = 16;
 pub struct Outages {
     /// In order, and apart.
     spans: Vec<Range<u32>>,
-    /// The latest time that a witness or the operator has agreed to.
+    /// The latest time that the operator has agreed to.
     confirmed: u32,
 }
 

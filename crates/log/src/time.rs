@@ -3,7 +3,7 @@
 //! It moves up to the second that two clocks have reached, unless that is a leap far beyond the
 //! time that has really passed. Then it runs on as it was, until the clocks come back or the
 //! operator confirms them. After all replicas were stopped, a leap is first on [trial](Trial), and nothing ages by it
-//! until a witness or the operator [agrees](crate::outages). It never falls: when it is a little ahead of the clocks, it runs slower.
+//! until the operator [agrees](crate::outages). It never falls: when it is a little ahead of the clocks, it runs slower.
 //!
 //! A monotonic clock can leap too. The time is read every second, so a long step between two readings
 //! is either that or a stall. It is not counted, and if it was real the clocks make up for it.
@@ -260,36 +260,42 @@ impl AgreedTime {
         Some(seconds(end.saturating_sub(self.time)))
     }
 
+    /// The operator's word, by which all earlier leaps were real too.
     pub fn confirm(&mut self, wall: Duration, time: u32) -> bool {
         self.now(wall);
         let time = Duration::from_secs(time.into());
         let fits = |bounds: &Bounds| bounds.earliest.abs_diff(time) <= CONFIRMATION_ERROR_MAX;
         let Some(bounds) = self.bounds(wall).filter(fits) else { return false };
-        if bounds.latest - bounds.earliest <= LEAP_MAX && self.time <= bounds.latest + LEAP_MAX {
-            self.basis = Basis::Running;
-        }
-        self.leap(bounds.earliest);
+        self.follow(bounds);
         self.outages.confirm(seconds(self.time));
         true
     }
 
-    /// Another server's `time` confirms the leap after a stop, if it is as near as a leap that is believed.
-    /// It contradicts the leap if it is far short of that, and could be right.
+    /// Another server's `time` ends the trial of a leap after a stop, if it is as near as a leap that is
+    /// believed. It contradicts the leap if it is far short of that, and could be right.
+    ///
+    /// Any member's home is a witness, so nothing ages on its word.
     pub fn hear_witness(&mut self, wall: Duration, time: u32) {
         self.now(wall);
-        let is_near = |own: Duration| own.abs_diff(Duration::from_secs(time.into())) <= LEAP_MAX;
-        let is_in_doubt = match self.basis {
-            Basis::Running => !self.outages.spans().is_empty() && is_near(self.time),
-            _ => true,
-        };
-        let Some(Bounds { earliest, .. }) = self.bounds(wall).filter(|_| is_in_doubt) else {
+        let Some(bounds) = self.bounds(wall).filter(|_| self.basis != Basis::Running) else {
             return;
         };
-        if is_near(earliest) {
-            self.confirm(wall, time);
-        } else if (seconds(self.time.saturating_sub(LEAP_MAX))..seconds(earliest)).contains(&time) {
+        let (start, end) = (self.time, bounds.earliest);
+        if end.abs_diff(Duration::from_secs(time.into())) <= LEAP_MAX {
+            if end > start + LEAP_MAX {
+                self.outages.note(seconds(start)..seconds(end));
+            }
+            self.follow(bounds);
+        } else if (seconds(start.saturating_sub(LEAP_MAX))..seconds(end)).contains(&time) {
             self.contradict();
         }
+    }
+
+    fn follow(&mut self, Bounds { earliest, latest }: Bounds) {
+        if latest - earliest <= LEAP_MAX && self.time <= latest + LEAP_MAX {
+            self.basis = Basis::Running;
+        }
+        self.leap(earliest);
     }
 
     fn contradict(&mut self) {

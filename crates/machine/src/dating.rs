@@ -114,7 +114,7 @@ impl Dating {
     }
 
     /// The latest date that is certainly `age_s` old at the log's time `now`.
-    pub fn cutoff(&self, now: Time, leaps: &[Misdated], age_s: u32) -> Option<Time> {
+    pub(super) fn cutoff(&self, now: Time, leaps: &[Misdated], age_s: u32) -> Option<Time> {
         let cutoff = self.date(now).checked_sub(age_s)?.min(self.date(now.saturating_sub(age_s)));
         self.spans(leaps, None).iter().try_fold(cutoff, |cutoff, &Misdated { start, end, by_s }| {
             match (start..end).contains(&cutoff) {

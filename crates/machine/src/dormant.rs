@@ -6,15 +6,22 @@
 
 use std::collections::BTreeSet;
 
+use guildhall_protocol::limits::DORMANT_S;
 use guildhall_protocol::{Entry, PublicKey, Role, StreamId};
 
-use crate::Group;
 use crate::history::Stream;
+use crate::{Due, Group, LogTime, TenureId, View};
 
 impl Group {
     /// See the module.
     pub fn is_dormant(&self, circle: &Stream) -> bool {
         circle.state().kept_for().is_some_and(|user| self.member(&user).is_none())
+    }
+
+    /// Whether `circle` is dormant, and its member may still have time to come back.
+    pub(crate) fn awaits_member(&self, circle: &Stream, time: &LogTime) -> bool {
+        let closed = circle.state().settings.closed.filter(|_| self.is_dormant(circle));
+        closed.is_some_and(|closing| self.due(closing.time, DORMANT_S, time) != Due::Yes)
     }
 
     /// How many users have circles, of which all are dormant.
@@ -37,5 +44,18 @@ impl Group {
     pub(crate) fn owns_circle_of(&self, user: &PublicKey, moderator: &PublicKey) -> bool {
         let role = |id| Some(self.streams.get(id)?.state().roster.get(user)?.role);
         self.circles_of(moderator).iter().any(|id| role(id) == Some(Role::Owner))
+    }
+}
+
+impl View {
+    /// Whether the standby's copy `id` must keep one of `circles` for its member, whatever the source says.
+    pub fn keeps_dormant(&self, id: TenureId, circles: &[StreamId], time: &LogTime) -> bool {
+        let copy = self.groups.get(&id).filter(|it| it.tenure.last_cut().is_some());
+        copy.is_some_and(|copy| {
+            let (roll, cut) = (copy.tenure.ancestry.roll.as_ref(), copy.tenure.last_cut());
+            let unagreed =
+                circles.iter().filter(|id| !roll.is_some_and(|it| it.shows_end(cut, id)));
+            unagreed.filter_map(|id| copy.streams.get(id)).any(|it| copy.awaits_member(it, time))
+        })
     }
 }

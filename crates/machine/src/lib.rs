@@ -26,6 +26,7 @@ mod diff;
 mod digest;
 mod directory;
 mod dormant;
+mod due;
 mod fields;
 mod finality;
 #[cfg(any(test, feature = "fixture"))]
@@ -102,6 +103,7 @@ pub use deposits::{DEPOSIT_BYTES_MAX, Release, Sealing};
 pub use diff::diff;
 pub use digest::{Digest, period};
 pub use directory::{Accounts, Directory, Known};
+pub use due::{Due, LogTime};
 pub use finality::{Finality, Sender};
 pub use foretold::FORETOLD_MAX;
 pub use format::FORMAT;

@@ -14,7 +14,7 @@ use guildhall_protocol::limits::{DEADLINE_S_MAX, DORMANT_S, MISSING_RANGES_MAX};
 use guildhall_protocol::{Content, Head, Numbering, Salt, Statement, StreamId, Time, Verdict};
 
 use super::format::Rule;
-use super::{Changes, Command, Group, Outcome, Phase, Roll, TenureId, View};
+use super::{Changes, Command, Group, LogTime, Outcome, Phase, Roll, TenureId, View};
 use crate::history::Stream;
 
 /// One command erases circles until they and their rows number this many.
@@ -42,6 +42,7 @@ impl Group {
         self.streams.is_empty() && self.tenure.chain.records().len() == 1 && self.may_sweep()
     }
 
+    /// By the dates alone, as a command is applied. Its proposer must also ask what is [due](crate::due).
     pub(crate) fn may_erase(&self, circle: &Stream, now: Time) -> bool {
         let state = circle.state();
         let emptied = state.settings.closed.map_or(circle.tip().time(), |closing| closing.time);
@@ -69,15 +70,15 @@ impl Group {
             && !statement.verdicts.iter().any(is_recent)
     }
 
-    /// The circles whose time is up at the log's time `now`, as one list for each command.
-    pub fn spent_circles(&self, now: Time) -> Vec<Vec<StreamId>> {
-        self.spent_circles_where(now, |_| true)
+    /// The circles whose time is up, as one list for each command.
+    pub fn spent_circles(&self, time: &LogTime) -> Vec<Vec<StreamId>> {
+        self.spent_circles_where(time, |_| true)
     }
 
     /// The commands for what can be done about those without a word from the standby.
-    pub fn sweeps(&self, now: Time, salt: Salt) -> Vec<Command> {
+    pub fn sweeps(&self, time: &LogTime, salt: Salt) -> Vec<Command> {
         let (tenure, has_standby) = (self.id(), self.tenure.standby().is_some());
-        let lists = self.spent_circles_where(now, |it| {
+        let lists = self.spent_circles_where(time, |it| {
             !has_standby || has_abandoned_messages(it) || !abandoned_names(it).is_empty()
         });
         let command = |circles| match has_standby {
@@ -89,13 +90,13 @@ impl Group {
 
     fn spent_circles_where(
         &self,
-        now: Time,
+        time: &LogTime,
         holds: impl Fn(&Stream) -> bool,
     ) -> Vec<Vec<StreamId>> {
-        let (mut lists, mut rows, now) = (Vec::<Vec<_>>::new(), ROWS_MAX, self.time(now));
+        let (mut lists, mut rows, now) = (Vec::<Vec<_>>::new(), ROWS_MAX, self.time(time.now));
         for id in self.circles.deserted().take_while(|_| self.may_sweep()) {
             let circle = &self.streams[id];
-            if self.may_erase(circle, now) && holds(circle) {
+            if self.may_erase(circle, now) && !self.awaits_member(circle, time) && holds(circle) {
                 if rows >= ROWS_MAX {
                     rows = 0;
                     lists.push(Vec::new());
@@ -114,6 +115,7 @@ impl Group {
         let has_lapsed = |stream: &Stream| {
             self.may_sweep()
                 && !stream.state().roster.is_empty()
+                && !self.may_erase(stream, now)
                 && (stream.holds_more_than_needed(now)
                     || stream.tip().is_group_wide() && self.tenure.refusals.has_expired(now))
         };

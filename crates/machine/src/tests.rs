@@ -161,7 +161,10 @@ fn a_dormant_circle_is_erased_after_thirty_days() {
     view.sequencer(id, [0; 16], &mut changes).unwrap().remove_from_circles(user, true);
     let last = NOW + guildhall_protocol::limits::DORMANT_S;
     for (now, is_spent) in [(last, false), (last + 1, true)] {
-        assert_eq!(view.groups[&id].spent_circles(now) == [[circle]], is_spent);
+        assert_eq!(
+            view.groups[&id].spent_circles(&crate::LogTime::certain(now)) == [[circle]],
+            is_spent
+        );
         view.apply(now, Command::Sweep { tenure: id, circles: vec![circle] }, &mut changes);
         assert_eq!(view.groups[&id].streams.contains_key(&circle), !is_spent);
         assert_eq!(view.groups[&id].circles_of(&user).is_empty(), is_spent);

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use guildhall_flow::TIMEOUT_MIN;
 use guildhall_host::FailingDuty;
 use guildhall_log::{Log, Phase, Status, Unavailable};
-use guildhall_machine::{Command, Misdated, Outcome, View};
+use guildhall_machine::{Command, LogTime, Misdated, Outcome, View};
 use tokio::time::sleep;
 
 use crate::driver::Machine;
@@ -51,6 +51,13 @@ impl Shard {
 
     pub fn failing_duties(&self) -> Vec<FailingDuty> {
         [self.log.failing_duties(), self.state.duties.failing()].concat()
+    }
+
+    /// By which to ask whether a wait is over.
+    pub fn time(&self) -> LogTime {
+        // In this order, a leap that the time has made is always among the leaps.
+        let (claimed, now) = (self.log.unconfirmed_time(), self.log.now());
+        LogTime { now, claimed, leaps: self.misdated() }
     }
 
     /// The log's times that may be younger than they seem, up to the last look at its time.

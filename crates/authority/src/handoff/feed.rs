@@ -232,7 +232,7 @@ impl Feed {
                     Some(before) => Vec::from_iter(group.unseen_waits(&before, time)),
                     None => Vec::from_iter(group.waits(time)),
                 };
-                let spent = group.spent_circles(self.local.shard().log.now()).into_iter().next();
+                let spent = group.spent_circles(&self.local.shard().time()).into_iter().next();
                 let heads = async {
                     if let Some(statement) = heads {
                         let tenure = self.local.id.next();

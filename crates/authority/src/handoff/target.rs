@@ -347,6 +347,9 @@ pub async fn erased(
     circles: Vec<StreamId>,
 ) -> Answer<PeerFrame> {
     let _ticket = admit_circles(local, caller, attempt, &circles).await?;
+    if local.shard().view().keeps_dormant(local.id, &circles, &local.shard().time()) {
+        return Ok(PeerFrame::No);
+    }
     let command = Command::Target { tenure: local.id, attempt, step: TargetStep::Erased(circles) };
     let is_taken = matches!(local.shard().propose(&command).await?, Outcome::Done);
     Ok(if is_taken { PeerFrame::Yes } else { PeerFrame::No })
@@ -361,6 +364,9 @@ pub async fn spent(
 ) -> Answer<PeerFrame> {
     let _ticket = admit_circles(local, caller, attempt, &circles).await?;
     let (view, key) = (local.shard().confirmed_view().await?, &local.replica().config.key);
+    if view.keeps_dormant(local.id, &circles, &local.shard().time()) {
+        return Ok(PeerFrame::No);
+    }
     Ok(view.roll_without(local.id, &circles, key).map_or(PeerFrame::No, PeerFrame::Roll))
 }
 

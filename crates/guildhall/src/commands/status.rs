@@ -313,7 +313,7 @@ fn describe_outage(status: &Status) -> Option<String> {
     let (minutes, now) = (log.unconfirmed_outage_s / 60, timestamp(log.time));
     (minutes > 0 && status.groups > 0).then(|| {
         format!(
-            "  purges of older messages are up to {minutes} minutes late, since no witness has confirmed how \
+            "  purges of older messages are up to {minutes} minutes late, since nobody has confirmed how \
              long the server was stopped. If it is {now}, run `guildhall server confirm-time {now}`"
         )
     })

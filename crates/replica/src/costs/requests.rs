@@ -154,7 +154,9 @@ fn circles_that_were_made_and_left_leave_nothing_in_memory_or_in_the_store() {
         }
         rig.checkpoint();
         rig.now += DEADLINE_S_MAX + 1;
-        for circles in rig.view().groups[&rig.id].spent_circles(rig.now) {
+        for circles in
+            rig.view().groups[&rig.id].spent_circles(&guildhall_machine::LogTime::certain(rig.now))
+        {
             rig.apply(&Command::Sweep { tenure: rig.id, circles });
         }
         rig.checkpoint();

@@ -19,9 +19,9 @@ pub async fn enforce(shard: Shard) {
             if schedule.has_work(&view, log.now()) {
                 let shared = shard.clone();
                 let round = move || {
-                    let (now, leaps) = (log.now(), shared.misdated());
-                    schedule.follow(view, now);
-                    let commands = schedule.round(&shared.state, now, &leaps);
+                    let time = shared.time();
+                    schedule.follow(view, time.now);
+                    let commands = schedule.round(&shared.state, &time);
                     (schedule, commands)
                 };
                 let commands;

@@ -1,7 +1,7 @@
 //! Clocks that stay wrong while nobody knows better.
 
 use guildhall_client::{Error, View};
-use guildhall_protocol::{HandoffOutcome, Policy, Refusal, Setting};
+use guildhall_protocol::{HandoffOutcome, Policy, Refusal};
 
 use crate::harness::*;
 use crate::stage::*;
@@ -55,22 +55,5 @@ fn two_clocks_that_were_ahead_hold_up_no_handoff_once_they_are_right() {
         let is_held_up = matches!(handed, Err(Error::HandoffFailed(HandoffOutcome::Clocks(_))));
         assert!(!is_held_up, "K67: the handoff is held up");
         handed.unwrap();
-    });
-}
-
-#[test]
-#[should_panic(expected = "K67: the message was purged early")]
-fn two_clocks_and_a_witness_that_are_ahead_purge_nothing() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        let home = scene.home("home").await;
-        scene.join(&scene.resident(&home).await).await;
-        scene.owner.set(scene.stream, Setting::RetentionS(Some(3 * DAY_S as u32))).await.unwrap();
-        scene.say("fresh").await;
-        scene.first.crash_all();
-        boot_with_clocks(&home, 6 * DAY_S).await;
-        boot_with_two_clocks_ahead(&scene.first).await;
-        let kept = texts(&history(&scene.owner, scene.stream).await);
-        assert!(kept == ["fresh"], "K67: the message was purged early");
     });
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use guildhall_host::{Duties, Duty};
 use guildhall_machine::history::{Reach, ReadError, Reader, Stream};
-use guildhall_machine::{Command, Group, Misdated, Outcome, TenureId, View, diff};
+use guildhall_machine::{Command, Group, LogTime, Outcome, TenureId, View, diff};
 use guildhall_protocol::{StreamId, Time};
 use imbl::OrdMap;
 
@@ -127,17 +127,15 @@ impl Schedule {
         Some((tenure, name))
     }
 
-    /// Looks at some of the streams that are due, and returns their purges. Blocks. `now` and `leaps`
-    /// are the log's.
-    pub fn round(&mut self, state: &ShardState, now: Time, leaps: &[Misdated]) -> Vec<Command> {
-        let (view, mut commands) = (self.view.clone(), Vec::new());
+    /// Looks at some of the streams that are due, and returns their purges. Blocks.
+    pub fn round(&mut self, state: &ShardState, time: &LogTime) -> Vec<Command> {
+        let (view, now, mut commands) = (self.view.clone(), time.now, Vec::new());
         let ids = Vec::from_iter(std::iter::from_fn(|| self.next_due()).take(ROUND_STREAMS));
         for id in ids {
             let Some(watch) = self.watches.get_mut(&id) else { continue };
             watch.is_due = false;
             let group = &view.groups[&id.0];
-            let (stream, cutoff) =
-                (&group.streams[&id.1], |age_s| group.tenure.dating.cutoff(now, leaps, age_s));
+            let (stream, cutoff) = (&group.streams[&id.1], |age_s| group.last_due(age_s, time));
             let looked = look(state, id, stream, &mut watch.oldest, cutoff);
             let goes_on = looked.is_ok() && watch.oldest.time.is_none();
             match looked {
@@ -198,7 +196,7 @@ mod tests {
 
     fn round(rig: &Rig, schedule: &mut Schedule) -> Vec<Command> {
         schedule.follow(rig.view(), rig.now);
-        schedule.round(&rig.state, rig.now, &[])
+        schedule.round(&rig.state, &LogTime::certain(rig.now))
     }
 
     #[test]

@@ -6,6 +6,7 @@ pub mod damaged_backups;
 mod damaged_standbys;
 pub mod divergence;
 pub mod dormant_circles;
+mod dormant_leaps;
 mod failed_rescues;
 pub mod far_refills;
 pub mod feeds;

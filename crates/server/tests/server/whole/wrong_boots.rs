@@ -167,3 +167,24 @@ fn a_token_that_may_have_ended_during_a_stop_registers_nobody() {
         });
     }
 }
+
+#[test]
+fn a_leap_that_a_witness_agrees_to_purges_nothing_until_the_operator_does() {
+    run(async {
+        let scene = with_retention(3).await;
+        let (site, home) = (&scene.first, scene.home("home").await);
+        scene.join(&scene.resident(&home).await).await;
+        scene.say("fresh").await;
+        site.crash_all();
+        boot_with_clocks(&home, 6 * DAY_S).await;
+        (0..2).for_each(|replica| site.node(replica).set_clock_offset(6 * DAY_S));
+        site.start_all().await;
+        sleep(seconds(300)).await;
+        assert_eq!(texts(&history(&scene.owner, scene.stream).await), ["fresh"]);
+        assert!(site.statuses().iter().all(|it| it.logs[0].unconfirmed_outage_s > 0));
+
+        site.server(0).confirm_time(scene.wire(None).now() + 6 * DAY_S as u32).await.unwrap();
+        sleep(seconds(10)).await;
+        assert!(texts(&history(&scene.owner, scene.stream).await).is_empty());
+    });
+}
