@@ -66,7 +66,8 @@ export class LostRanges {
     const rise = trail?.fallTo(member.floor);
     if (rise) {
       const { commits, messages } = rise[1].messages === 0n ? cursorAt(firstJoined) : rise[1];
-      this.group.rewind(stream, messages, commits);
+      // A light reader may have had messages from above that floor, which it now drops.
+      this.group.rewind(stream, smaller(messages, rise[0]), commits);
       this.delivered.delete(stream);
       // This much comes twice.
       beyond.push({ start: rise[0], end: numbering.keptBefore(next) });

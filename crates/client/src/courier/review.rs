@@ -86,7 +86,7 @@ impl Courier<'_> {
         let judged = self.group.chain().map(|it| it.current().record);
         let status = match self.group.with_record(|_, sight| sight.fate(item)) {
             _ if !is_in_doubt => Status::Waiting,
-            Some((Fate::Doubtful, _)) if item.meant().is_some() => Status::Unknown,
+            Some((Fate::Doubtful, _)) => Status::Unknown,
             _ => Status::Lost,
         };
         self.change(item, |it| {

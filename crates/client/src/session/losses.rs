@@ -75,7 +75,11 @@ impl Session {
         if let Some((floor, before)) = trail.fall_to(shown.readable().start) {
             lost.extend(Some(floor..kept).filter(|twice| !twice.is_empty()));
             let first = Cursor::at(shown.first_joined());
-            self.go_back(stream, if before == Cursor::at(0) { first } else { before });
+            // A light reader may have had messages from above that floor, which it now drops.
+            self.go_back(
+                stream,
+                if before == Cursor::at(0) { first } else { before.capped(floor) },
+            );
         }
         lost
     }

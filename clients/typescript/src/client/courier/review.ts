@@ -65,7 +65,7 @@ export class Reviewer {
   /** Has a lost write wait again, unless only the user can say whether it should. */
   private takeUp(item: Item, snapshot: Snapshot): void {
     const { record, chain, fates } = this.parts.requester;
-    const failure = fates.of(item) === "Doubtful" && meant(item) ? "Unknown" : "Lost";
+    const failure = fates.of(item) === "Doubtful" ? "Unknown" : "Lost";
     const kind = this.isInDoubt(item, viewOf(snapshot, item.stream)) ? failure : "Waiting";
     record.change(item, {
       status: { kind },

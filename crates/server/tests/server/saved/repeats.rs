@@ -207,7 +207,7 @@ fn an_item_in_a_circle_whose_place_is_lost_does_not_stay_sent() {
         lose(&scene, &backup).await;
         member.group.snapshot().await.unwrap();
         sleep(seconds(5)).await;
-        assert_eq!(outbox.get("item").unwrap().status, Status::Lost);
+        assert_eq!(outbox.get("item").unwrap().status, Status::Unknown);
     });
 }
 

@@ -181,6 +181,26 @@ fn what_a_lost_return_passed_over_is_given() {
 }
 
 #[test]
+fn a_reader_who_skipped_a_join_keeps_what_survives_of_a_lost_return() {
+    for_each_reader(Policy::SinceJoin, async |story, mut app| {
+        story.enter().await;
+        story.say("read").await;
+        story.scene.admit(story.circle, &story.scene.member().await).await;
+        let open = Content::Set(guildhall_protocol::Setting::History(Policy::Full));
+        story.scene.owner.write(story.circle, open).await.unwrap();
+        story.say("kept").await;
+        assert_eq!(app.read().await, ["read", "kept"]);
+        let backup = story.back_up().await;
+        story.kick().await;
+        story.enter().await;
+        app.read().await;
+        story.restore(&backup).await;
+        story.say("new").await;
+        assert_eq!(app.read().await, ["read", "kept", "new"]);
+    });
+}
+
+#[test]
 fn a_stay_that_was_never_read_is_given_once_its_end_is_lost() {
     for_each_reader(Policy::SinceJoin, async |story, mut app| {
         app.session = None;
