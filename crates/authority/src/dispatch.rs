@@ -207,7 +207,9 @@ impl Authority {
             PeerRequest::Continues { tenure, earlier, head, run } => {
                 self.tenure(tenure).continues(caller, earlier, (head, run)).await?
             }
-            PeerRequest::HasMore { group } => self.has_more(caller, group).await?,
+            PeerRequest::HasMore { group, owner, streams } => {
+                self.has_more(caller, (group, owner), streams).await?
+            }
             PeerRequest::PurgedIn { tenure, heads, period, branch } => {
                 self.tenure(tenure).purged_in((caller, branch), heads, period).await?
             }

@@ -84,6 +84,16 @@ pub fn own_start<'a>(view: &'a View, tenure: &TenureState, id: StreamId) -> Opti
     own.map(|own| &**own).filter(|own| own.space == space).max_by_key(|own| own.size())
 }
 
+/// `base`, ready to follow `tenure`. If that has gone on by a loss since, the purges that `base` awaits
+/// never come: the loss lists their texts as missing instead.
+fn past_losses(mut base: Stream, tenure: &TenureState) -> Stream {
+    let reached = tenure.chain.tenure(base.tip().tenure());
+    if !tenure.is_copy() && reached.is_some_and(|it| it.loss != tenure.chain.current().loss) {
+        base.cease_to_owe();
+    }
+    base
+}
+
 /// One stream to bring up to its head.
 struct Job {
     /// Its place in the outline.
@@ -251,7 +261,7 @@ impl<From: Source, To: Sink> Copier<From, To> {
         now: Time,
     ) -> Result<Stream, CopyError> {
         let (threads, end) = (&self.threads, head.position + 1);
-        let mut stream = self.sink.base(tenure, &head, now);
+        let mut stream = self.sink.base(tenure, &head, now).map(|it| past_losses(it, tenure));
         let start = stream.as_ref().map_or(0, Stream::size);
         let group = tenure.id.group;
         let link = |(run, opening)| threads.bulk(move || Ok(Hashed::trusted(group, run, opening)));

@@ -60,10 +60,41 @@ impl Stream {
             let takes_text = it.start + 1 == it.end && self.state().uses_text_at(it.start);
             !takes_text || names.contains(&it.start) || whole.contains(it)
         });
+        let ranges = self.sparing_former_names(ranges);
         let numbering = self.numbering(chain)?;
         let placed =
             |it: Positions| numbering.position(it.start)..numbering.position(it.end - 1) + 1;
         Some(ranges.into_iter().flat_map(|range| numbering.survivors(placed(range))).collect())
+    }
+
+    /// `ranges` without the former names and topics that nobody has stripped, for as many as one commit can
+    /// leave out. A range may stand for an expiry, which takes none, and a `Missing` would take them all.
+    fn sparing_former_names(&self, ranges: Vec<Positions>) -> Vec<Positions> {
+        let state = self.state();
+        let stripped = BTreeSet::from_iter(state.names.awaited.keys().map(|(_, slot)| *slot));
+        let mut room =
+            MISSING_RANGES_MAX.saturating_sub(ranges.len() + state.settings.losses.len());
+        // One slot that is left over would lose a text in use.
+        let is_needed = |it: &Positions| match it.end - it.start {
+            0 => false,
+            1 => !state.uses_text_at(it.start) || stripped.contains(&it.start),
+            _ => true,
+        };
+        let mut spared = Vec::new();
+        for range in ranges {
+            let mut start = range.start;
+            let former = state.names.former.range(range.clone()).map(|(slot, ())| *slot);
+            for slot in former.filter(|slot| !stripped.contains(slot)) {
+                if is_needed(&(start..slot)) {
+                    let Some(left) = room.checked_sub(1) else { break };
+                    room = left;
+                    spared.push(start..slot);
+                }
+                start = slot + 1;
+            }
+            spared.extend(Some(start..range.end).filter(|rest| *rest == range || is_needed(rest)));
+        }
+        spared
     }
 }
 

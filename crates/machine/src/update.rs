@@ -111,10 +111,12 @@ impl View {
         }
     }
 
-    /// Whether the tenure of `old` is gone, with no later one and no other branch in its place.
+    /// Whether the tenure of `old` is gone, with no later one and no other branch in its place. A
+    /// founding with no commit lapses.
     fn has_lost(&self, old: &Group) -> bool {
         let (id, chain) = (old.id(), &old.tenure.chain);
         !self.groups.contains_key(&id)
+            && old.group_wide().is_some()
             && self.check_undeleted(id).is_ok()
             && self
                 .directory

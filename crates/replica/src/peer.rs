@@ -83,8 +83,13 @@ pub enum PeerRequest {
     Block { group: GroupId, stream: StreamId, index: u64 },
     /// By a handoff's source: who must still wait in slow mode.
     Waits { tenure: TenureId, attempt: u64, waits: Vec<guildhall_machine::Wait> },
-    /// By the group's server, which has stopped: what must its copy have, to lack nothing of the standby's?
-    HasMore { group: GroupId },
+    /// By the group's server, which has stopped: what must its copy have, to lack nothing of the standby's
+    /// that `owner` may know of? It names her streams, each with the slots whose texts it may lack.
+    HasMore {
+        group: GroupId,
+        owner: PublicKey,
+        streams: Vec<(StreamId, Vec<guildhall_protocol::Positions>)>,
+    },
     /// By a server with a stopped copy: what up to these heads has been purged in this time?
     /// It shows its `branch`, if the group has left that.
     PurgedIn {
@@ -234,12 +239,14 @@ pub enum PeerFrame {
         ranges: Vec<Option<Vec<guildhall_protocol::Positions>>>,
         /// The slots in those that have lost a name or a topic.
         names: Vec<(StreamId, u64)>,
+        /// Where the history may lack texts that nobody has purged.
+        lacking: Vec<(StreamId, Vec<guildhall_protocol::Positions>)>,
     },
     Parcel(guildhall_protocol::Parcel),
     /// Each with its user and their vault's residence.
     Certificates(Vec<(PublicKey, Certificate, Option<Signature>)>),
-    /// A standby has more than any copy that lacks this commit of the group-wide stream.
-    MoreUnless(Head),
+    /// A standby has more than any copy that lacks one of these commits.
+    MoreUnless(Vec<Head>),
     /// A standby has seen the circles spent.
     Roll(guildhall_machine::Roll),
     /// The statement of a tail's frame, or of a standby's last cut.

@@ -81,14 +81,27 @@ async fn ask_source(local: &LocalTenure, attempt: u64, source: &Hint) {
     }
 }
 
-/// Drops a promised copy that is held, if its source serves on and no release to this server is known.
+/// Drops a promised copy that is held, if the group has gone on by another record, or if its source serves
+/// on and no release to this server is known.
 pub(super) async fn drop_if_abandoned(local: &LocalTenure) -> Option<()> {
     let (replica, tenure) = (local.replica(), local.glance()?.group.tenure.clone());
     let source = Peer::new(replica, tenure.counterpart().filter(|_| tenure.is_held_copy())?);
-    let request = PeerRequest::Fate { tenure: local.id, attempt: tenure.arrival };
-    let is_dead = matches!(source.ask(&request, Lane::History, WAIT_LIMIT).await?, PeerFrame::No);
-    let has_moved = replica.known(local.id.group).is_some_and(|it| it.tenure() >= local.id);
-    (is_dead && !has_moved).then_some(())?;
+    let moved = || replica.known(local.id.group).filter(|it| it.tenure() >= local.id);
+    let elsewhere = moved().filter(|known| {
+        let taken = known.chain.tenure(local.id.number);
+        known.chain.has(tenure.chain.last())
+            && taken.is_some_and(|it| it.server != replica.config.key.public())
+    });
+    let is_safe_elsewhere = match elsewhere.as_ref().and_then(|it| Some((it.hint()?, it.tenure())))
+    {
+        Some((hint, last)) => local.is_settled_at(hint, last).await,
+        None => false,
+    };
+    if !is_safe_elsewhere {
+        let request = PeerRequest::Fate { tenure: local.id, attempt: tenure.arrival };
+        let answer = source.ask(&request, Lane::History, WAIT_LIMIT).await?;
+        (matches!(answer, PeerFrame::No) && moved().is_none()).then_some(())?;
+    }
     discard(local, tenure.arrival, true).await.ok()
 }
 

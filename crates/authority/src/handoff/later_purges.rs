@@ -29,6 +29,15 @@ const PERIOD_S_MAX: Time = 1 << 20;
 
 type Ranges = Vec<Option<Vec<Positions>>>;
 
+/// The successor's answers to one question, as in [`PeerFrame::Purged`].
+#[derive(Default)]
+struct Purged {
+    time: Time,
+    ranges: Ranges,
+    names: BTreeSet<(StreamId, u64)>,
+    lacking: Vec<(StreamId, Vec<Positions>)>,
+}
+
 /// What a stopped copy has in common with one later tenure, and how far it has followed that one's purges.
 pub struct Common {
     /// The record that began that tenure.
@@ -52,7 +61,7 @@ impl Common {
             let probes =
                 local.heads_at(open.iter().map(|(id, it)| (*id, guess(it))).collect()).await?;
             let heads = Vec::from_iter(probes.iter().map(|(head, _)| *head));
-            let (_, answers, _) = ask(local, known, &heads, 0..=0).await?.ok()?;
+            let answers = ask(local, known, &heads, 0..=0).await?.ok()?.ranges;
             for ((head, time), answer) in probes.into_iter().zip(answers) {
                 let range = open.get_mut(&head.stream)?;
                 if answer.is_some() {
@@ -95,19 +104,36 @@ impl Common {
         local.shard().state.read_at_leisure(read).await.ok()
     }
 
+    /// Whether the copy has a message that its successor lacks, although it has the commit.
+    pub async fn has_more_texts(&self, local: &LocalTenure, known: &Known) -> Option<bool> {
+        let lacking = ask(local, known, &self.heads, 0..=0).await?.ok()?.lacking;
+        let copy = local.glance()?.group;
+        let read = move |archive: &_, reach| {
+            for (id, ranges) in &lacking {
+                if let Some(stream) = copy.streams.get(id)
+                    && Reader::new(stream, archive, reach).has_message_in(ranges)?
+                {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        };
+        local.shard().state.read_at_leisure(read).await.ok()
+    }
+
     /// Withholds what has been purged since the last call.
     pub async fn follow_purges(&mut self, local: &LocalTenure, known: &Known) -> Option<()> {
         loop {
             let until = self.since.saturating_add(self.period_s);
             let answer = ask(local, known, &self.heads, self.since..=until).await;
-            let Some(Ok((time, answers, names))) = answer else {
+            let Some(Ok(Purged { time, ranges, names, .. })) = answer else {
                 // With no answer too, since the search of busy circles may have taken too long.
                 self.period_s = Some(self.period_s / 2).filter(|it| *it > 0)?;
                 answer.map(drop)?;
                 continue;
             };
             let copy = local.glance()?.group;
-            let rows = news(&copy, &self.heads, answers, &names);
+            let rows = news(&copy, &self.heads, ranges, &names);
             let is_held = |(stream, slot): &(StreamId, u64)| {
                 let head = self.heads.binary_search_by_key(stream, |it| it.stream);
                 head.is_ok_and(|at| *slot <= self.heads[at].position)
@@ -158,33 +184,34 @@ fn news(
     rows
 }
 
-/// Asks the last tenure of `known`, and returns its time too. `Err` if it says no.
+/// Asks the last tenure of `known`. `Err` if it says no.
 async fn ask(
     local: &LocalTenure,
     known: &Known,
     heads: &[Head],
     period: RangeInclusive<Time>,
-) -> Option<Result<(Time, Ranges, BTreeSet<(StreamId, u64)>), ()>> {
+) -> Option<Result<Purged, ()>> {
     let link = Peer::new(local.replica(), &authority_of(local.replica(), known)?);
-    let (mut earliest, mut all, mut all_names) = (None, Vec::new(), BTreeSet::new());
+    let mut all = None::<Purged>;
     let own = local.glance()?.group.tenure.chain.clone();
     for heads in heads.chunks(HEADS_MAX) {
         let (tenure, period) = (TenureId::current(&known.chain), period.clone());
         let branch = own.fork(&known.chain).map(|fork| own.part(fork as u32, None));
         let request = PeerRequest::PurgedIn { tenure, heads: heads.to_vec(), period, branch };
         match local.authority.call_peer(&link, request).await? {
-            Heard::Peer(PeerFrame::Purged { time, ranges, names })
+            Heard::Peer(PeerFrame::Purged { time, ranges, names, lacking })
                 if ranges.len() == heads.len() =>
             {
-                earliest.get_or_insert(time);
-                all.extend(ranges);
-                all_names.extend(names);
+                let all = all.get_or_insert(Purged { time, ..Purged::default() });
+                all.ranges.extend(ranges);
+                all.names.extend(names);
+                all.lacking.extend(lacking);
             }
             Heard::Peer(PeerFrame::No) => return Some(Err(())),
             _ => return None,
         }
     }
-    Some(Ok((earliest?, all, all_names)))
+    all.map(Ok)
 }
 
 /// Whether `server` has been given the group on `branch`, which `chain` has beaten.
@@ -240,6 +267,7 @@ impl LocalTenure {
         let has_loss = chain.current().loss > first_loss.unwrap_or(0);
         let read = move |archive: &_, reach| {
             let (mut ranges, mut names) = (vec![None; heads.len()], Vec::new());
+            let mut lacking = Vec::new();
             for (head, answer) in heads.iter().zip(&mut ranges) {
                 let stream = group.streams.get(&head.stream);
                 let Some(stream) = stream.filter(|it| has_loss || it.tip().is_group_wide()) else {
@@ -249,6 +277,12 @@ impl LocalTenure {
                 if !reader.has(head)? {
                     continue;
                 }
+                let mut lacks = reader.lacking()?;
+                lacks.retain_mut(|it| {
+                    it.end = it.end.min(head.position + 1);
+                    it.start < it.end
+                });
+                lacking.extend((!lacks.is_empty()).then_some((head.stream, lacks)));
                 let commits = match stream.purged_since(head.position) {
                     true => reader.dated_in(head.position + 1, &period)?,
                     false => 0..0,
@@ -263,7 +297,7 @@ impl LocalTenure {
                     stripped.into_iter().take(MISSING_RANGES_MAX).map(|it| (head.stream, it)),
                 );
             }
-            Ok(PeerFrame::Purged { time, ranges, names })
+            Ok(PeerFrame::Purged { time, ranges, names, lacking })
         };
         Ok(self.shard().state.read_at_leisure(read).await?)
     }

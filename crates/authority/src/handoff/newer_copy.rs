@@ -1,18 +1,27 @@
 //! A stopped server asks its standby for more, so that no reopening passes over a newer copy unasked.
+//!
+//! The owner hears the outcome, so only her own streams count. The standby keeps a copy that has more in others.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
 use guildhall_flow::WAIT_LIMIT;
 use guildhall_host::Lane;
 use guildhall_machine::Group;
 use guildhall_machine::history::Reader;
-use guildhall_protocol::{Chain, GroupId, Head, Hint, PublicKey};
+use guildhall_protocol::{Chain, GroupId, Head, Hint, Positions, PublicKey, StreamId, index_of};
 use guildhall_replica::peer::{PeerFrame, PeerRequest};
 use guildhall_replica::{Answer, Load};
 
 use crate::Authority;
 use crate::peers::Peer;
+
+/// Streams, each with the slots whose texts a copy may lack.
+type Lacking = Vec<(StreamId, Vec<Positions>)>;
+
+fn streams_of<'a>(copy: &'a Group, owner: &PublicKey) -> impl Iterator<Item = StreamId> + use<'a> {
+    copy.circles_of(owner).iter().copied().chain([copy.id().group.stream()])
+}
 
 impl Authority {
     /// Whether `chain` names no other server as its standby, or that says that it has no more than `copy`.
@@ -20,29 +29,58 @@ impl Authority {
     pub(crate) async fn is_newest(&self, copy: &Group, chain: &Chain, hint: Option<&Hint>) -> bool {
         let own = self.replica.config.key.public();
         let Some(standby) = chain.provisions().standby.filter(|it| *it != own) else { return true };
-        let request = PeerRequest::HasMore { group: chain.group() };
+        let (group, owner) = (chain.group(), chain.owner());
+        let Some(streams) = self.lacking(copy, owner).await else { return false };
+        let request = PeerRequest::HasMore { group, owner, streams };
         let ask =
             async |hint| Peer::new(&self.replica, hint).ask(&request, Lane::Live, WAIT_LIMIT).await;
         let hints = hint.into_iter().chain(copy.tenure.standby()).filter(|it| it.server == standby);
         let answers = join_all(BTreeSet::from_iter(hints).into_iter().map(ask)).await;
-        let (answers, stream) =
-            (Vec::from_iter(answers.into_iter().flatten()), copy.group_wide().cloned());
+        let (answers, streams) =
+            (Vec::from_iter(answers.into_iter().flatten()), copy.streams.clone());
         let read = move |archive: &_, reach| {
             for answer in &answers {
-                match (answer, &stream) {
-                    (PeerFrame::No, _) => {}
-                    (PeerFrame::MoreUnless(head), Some(stream))
-                        if Reader::new(stream, archive, reach).has(head)? => {}
+                let heads = match answer {
+                    PeerFrame::No => continue,
+                    PeerFrame::MoreUnless(heads) => heads,
                     _ => return Ok(false),
+                };
+                for head in heads {
+                    let Some(stream) = streams.get(&head.stream) else { return Ok(false) };
+                    if !Reader::new(stream, archive, reach).has(head)? {
+                        return Ok(false);
+                    }
                 }
             }
             Ok(!answers.is_empty())
         };
-        self.replica.shard(chain.group()).state.read_at_leisure(read).await.unwrap_or(false)
+        self.replica.shard(group).state.read_at_leisure(read).await.unwrap_or(false)
     }
 
-    /// The standby's end. The owner hears the outcome, so no circle counts.
-    pub(crate) async fn has_more(&self, caller: PublicKey, group: GroupId) -> Answer<PeerFrame> {
+    /// What `copy` lacks in the streams of `owner`. It may have to read all of it.
+    async fn lacking(&self, copy: &Group, owner: PublicKey) -> Option<Lacking> {
+        let state = &self.replica.shard(copy.id().group).state;
+        let (missing, held) = (state.missing_texts(copy).await.ok()?, copy.streams.clone());
+        let own = Vec::from_iter(streams_of(copy, &owner));
+        let read = move |archive: &_, reach| {
+            let lacking = |id: &StreamId| {
+                let texts = missing.get(id).into_iter().flatten();
+                let texts = texts.map(|it| index_of(it.start)..index_of(it.end));
+                let reader = Reader::new(held.get(id)?, archive, reach);
+                Some((*id, texts.chain(reader.damaged()).collect()))
+            };
+            Ok(own.iter().filter_map(lacking).collect())
+        };
+        state.read_at_leisure(read).await.ok()
+    }
+
+    /// The standby's end.
+    pub(crate) async fn has_more(
+        &self,
+        caller: PublicKey,
+        (group, owner): (GroupId, PublicKey),
+        streams: Lacking,
+    ) -> Answer<PeerFrame> {
         let _ticket = self.replica.admission.admit(vec![Load::Errands])?;
         let shard = self.replica.shard(group);
         let view = shard.confirmed_view().await?;
@@ -50,16 +88,26 @@ impl Authority {
             it.tenure.last_cut().is_some()
                 && it.tenure.chain.tenures().iter().any(|tenure| tenure.server == caller)
         });
+        let copy = copy.cloned().ok_or(PeerFrame::No)?;
         // A former server lacks a whole tenure, and is shown none of that.
-        if copy.is_some_and(|it| it.tenure.chain.current().server != caller) {
+        if copy.tenure.chain.current().server != caller {
             return Ok(PeerFrame::Yes);
         }
-        let stream = copy.and_then(|it| it.group_wide().cloned()).ok_or(PeerFrame::No)?;
+        let mut asked = BTreeMap::from_iter(streams_of(&copy, &owner).map(|id| (id, Vec::new())));
+        asked.extend(streams);
         let read = move |archive: &_, reach| {
-            let reader = Reader::new(&stream, archive, reach);
-            let position = reader.last_members_commit()?;
-            Ok(Head { stream: group.stream(), position, id: reader.id(position)? })
+            let mut heads = Vec::new();
+            for (stream, lacking) in &asked {
+                let Some(held) = copy.streams.get(stream) else { continue };
+                let reader = Reader::new(held, archive, reach);
+                if reader.has_message_in(lacking)? {
+                    return Ok(PeerFrame::Yes);
+                }
+                let position = reader.last_members_commit()?;
+                heads.push(Head { stream: *stream, position, id: reader.id(position)? });
+            }
+            Ok(PeerFrame::MoreUnless(heads))
         };
-        Ok(PeerFrame::MoreUnless(shard.state.read_at_leisure(read).await?))
+        Ok(shard.state.read_at_leisure(read).await?)
     }
 }

@@ -1,7 +1,7 @@
 //! A tenure that has stopped or is released is kept because it may be all that is left of its group. Once the
 //! group is safe with a later authority, it only keeps text that has been purged there, and a key.
 //!
-//! One that may have commits which the later authority lacks is erased only on the operator's word. Until
+//! One that may have commits or texts which the later authority lacks is erased only on the operator's word. Until
 //! then it [follows that one's purges](super::later_purges).
 
 use std::collections::BTreeSet;
@@ -37,16 +37,24 @@ pub async fn await_successor(local: LocalTenure, attempt: u64) {
         let Some((tenure, known)) = tenure.zip(local.later_chain()) else { continue };
         common.take_if(|it| it.record != known.chain.current().record);
         if !is_kept && local.is_safe_further_on().await {
+            let has_loss = known.chain.current().loss != tenure.chain.current().loss;
             let is_spare = match &common {
                 // A copy that never began has signed nothing.
                 _ if tenure.is_copy() => Some(true),
-                None if tenure.is_former_standbys() => None,
+                None if tenure.is_former_standbys() || has_loss => None,
                 None => local.is_continued_by(&known).await.filter(|is_continued| *is_continued),
                 Some(common) if tenure.is_former_standbys() => {
                     common.has_members_commits(&local).await
                 }
                 Some(common) if common.is_all_of(&local) => Some(true),
                 Some(_) => local.is_continued_by(&known).await,
+            };
+            // Such texts may yet be purged, so the copy is not kept for good.
+            let is_spare = match &common {
+                Some(common) if is_spare == Some(true) && !tenure.is_copy() => {
+                    common.has_more_texts(&local, &known).await.filter(|has| !has).and(is_spare)
+                }
+                _ => is_spare,
             };
             if is_spare == Some(true) {
                 let erase = Command::Source { tenure: local.id, attempt, step: SourceStep::Erase };
@@ -167,9 +175,13 @@ impl LocalTenure {
             });
         }
         let Some(hint) = known.hint() else { return false };
-        let (peer, request) = (Peer::new(replica, hint), PeerRequest::Settled { tenure });
+        self.is_settled_at(hint, tenure).await && self.ends_at(hint, tenure).await
+    }
+
+    /// Whether the server at `hint` has had `tenure` on all its replicas.
+    pub(super) async fn is_settled_at(&self, hint: &Hint, tenure: TenureId) -> bool {
+        let (peer, request) = (Peer::new(self.replica(), hint), PeerRequest::Settled { tenure });
         matches!(peer.ask(&request, Lane::History, CALL_LIMIT).await, Some(PeerFrame::Yes))
-            && self.ends_at(hint, tenure).await
     }
 
     /// Whether the chain ends at `tenure` for its server, at `hint`, too. A server also calls a tenure

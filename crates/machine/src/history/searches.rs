@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use guildhall_protocol::{Content, Entry, Head, Positions, Slot, Time, decode};
+use guildhall_protocol::{Content, Entry, Head, Positions, Slot, Time, decode, index_of};
+use guildhall_store::Key;
 
-use super::{BLOCK_SLOTS, ReadError, Reader};
+use super::{BLOCK_SLOTS, ReadError, Reader, block_positions, blocks_of};
 
 /// Read at once.
 const SCAN_BYTES: usize = 1 << 20;
@@ -28,6 +29,42 @@ impl Reader<'_> {
             }
         }
         Ok(earliest)
+    }
+
+    /// Whether it has the text of any message in `ranges`.
+    pub fn has_message_in(&self, ranges: &[Positions]) -> Result<bool, ReadError> {
+        for range in ranges.iter().map(|it| it.start..it.end.min(self.stream.size())) {
+            for index in blocks_of(&range) {
+                let block = self.block(index)?;
+                let mut slots = (block.start()..).zip(block.slots.encoded());
+                let has_text =
+                    |it| Slot::message_time(it).is_some() && Slot::purge_of(it).is_none();
+                if slots.any(|(at, slot)| range.contains(&at) && has_text(slot)) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// The slots of the blocks that are known to be damaged. Reads no file.
+    pub fn damaged(&self) -> impl Iterator<Item = Positions> {
+        let own = self.archive.damaged().into_iter().filter(|it| it.space == self.stream.space);
+        own.map(|Key { index, .. }| block_positions(index))
+    }
+
+    /// Where it may lack texts that nobody has purged: those that its losses list, and damaged ones.
+    pub fn lacking(&self) -> Result<Vec<Positions>, ReadError> {
+        let mut ranges = Vec::from_iter(self.damaged());
+        let after_losses = self.stream.state().settings.losses.iter().map(|it| index_of(*it) + 1);
+        for index in after_losses.filter(|it| *it < self.stream.size()) {
+            if let Some(Entry { content: missing @ Content::Missing { .. }, .. }) =
+                self.slot(index)?.entry()
+            {
+                ranges.extend_from_slice(&missing.purged());
+            }
+        }
+        Ok(merged(ranges, &BTreeSet::new()))
     }
 
     /// The commits from `start` on that are dated in `period`.
@@ -70,7 +107,7 @@ impl Reader<'_> {
         Ok(found)
     }
 
-    /// What the `commits` purge of the first `size` slots.
+    /// What the `commits` purge of the first `size` slots. What a loss lists as missing is not purged.
     pub fn purged_by(
         &self,
         mut commits: Positions,
@@ -79,10 +116,19 @@ impl Reader<'_> {
         let mut ranges = Vec::new();
         while !commits.is_empty() {
             let slots = self.slots(commits.clone(), SCAN_BYTES)?;
+            let others = commits.clone().zip(slots.encoded());
+            let others = others.filter(|(_, it)| Slot::message_time(it).is_none());
             commits.start += slots.count().max(1);
-            let others = slots.encoded().filter(|it| Slot::message_time(it).is_none());
-            for slot in others.flat_map(decode::<Slot>) {
-                let purged = slot.entry().map(|it| it.content.purged()).unwrap_or_default();
+            for (index, slot) in others.filter_map(|(at, it)| Some((at, decode::<Slot>(it).ok()?)))
+            {
+                let content = slot.entry().map(|it| &it.content);
+                let losses = &self.stream.state().settings.losses;
+                if matches!(content, Some(Content::Missing { .. }))
+                    && losses.iter().any(|lost| index_of(*lost) + 1 == index)
+                {
+                    continue;
+                }
+                let purged = content.map(Content::purged).unwrap_or_default();
                 let held = purged.iter().map(|it| it.start..it.end.min(size));
                 ranges.extend(held.filter(|it| !it.is_empty()));
             }

@@ -282,7 +282,7 @@ impl Stream {
     }
 
     /// The purges that it awaits are lost.
-    pub(crate) fn cease_to_owe(&mut self) {
+    pub fn cease_to_owe(&mut self) {
         let (owed, size) = (std::mem::take(&mut self.owed), self.size());
         self.purges.take_back(owed.beyond(0), size);
         self.set_awaited_names(OrdMap::new());

@@ -37,3 +37,21 @@ fn a_founding_that_is_given_up_leaves_nothing_and_can_still_be_repeated() {
         assert_eq!(scene.first.status(0).groups, 2);
     });
 }
+
+#[test]
+fn backups_go_on_after_a_founding_has_lapsed() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        scene.first.alter(|called, response| match called.request() {
+            Some(Request::Found(_)) => response.skip(usize::MAX).boxed(),
+            _ => response,
+        });
+        let founder = scene.user().group;
+        founder.client().found(&scene.first.hint(), "Lost", Policy::Full).await.err().unwrap();
+        let keeper = Keeper::new(&scene.world, "kept", &scene.first);
+        keeper.back_up().await.unwrap();
+        sleep(HOUR + seconds(60)).await;
+        assert_eq!(scene.first.status(0).groups, 1);
+        keeper.back_up().await.unwrap();
+    });
+}

@@ -12,6 +12,7 @@ pub mod far_refills;
 pub mod feeds;
 pub mod full_disks;
 mod full_standbys;
+mod fuller_copies;
 mod kept_copies;
 pub mod lagging_replicas;
 mod lagging_standbys;

@@ -1,0 +1,165 @@
+//! Nothing erases or passes over a copy that has a text or a circle's commit which the other lacks. A
+//! group that has gone back to a stopped copy keeps its names, and can be refilled and backed up.
+
+use guildhall_client::Error;
+use guildhall_protocol::{Policy, Problem, Setting};
+
+use super::standbys::Guarded;
+use crate::harness::*;
+use crate::stage::*;
+
+fn holds(site: &Site, text: &str) -> bool {
+    !site.files_with(text.as_bytes()).is_empty()
+}
+
+async fn assert_reopening_is_refused(scene: &Scene) {
+    let refusal = Error::Declined { server: scene.first.key(), problem: Problem::OlderCopy };
+    assert_eq!(scene.owner.reopen(None).await, Err(refusal));
+}
+
+/// The group's server is restored from a backup that has all commits, but not the text `DAMAGED`.
+/// Returns that one's position too.
+async fn restored_with_damage() -> (Guarded, u64) {
+    let it = Guarded::new().await;
+    let (scene, site) = (&it.scene, &it.scene.first);
+    let position = scene.say("DAMAGED").await;
+    scene.chatter(150).await;
+    sleep(seconds(2)).await;
+    let keeper = Keeper::new(&scene.world, "keeper", site);
+    keeper.back_up().await.unwrap();
+    keeper.rot(b"DAMAGED");
+    site.crash_all();
+    site.each(|node| node.disk().wipe());
+    keeper.lay_out((site, 0), true).await.unwrap();
+    site.start_all().await;
+    (it, position)
+}
+
+/// The standby rescues the group, and its first server keeps a stopped copy.
+async fn rescue_leaving_a_copy(Guarded { scene, standby, .. }: &Guarded) {
+    sleep(seconds(2)).await;
+    part(scene, &scene.first, standby);
+    scene.say("only here").await;
+    scene.owner.rescue(None).await.unwrap();
+    scene.world.heal();
+}
+
+#[test]
+fn no_reopening_passes_over_a_standby_that_has_texts_which_the_copy_has_lost() {
+    run(async {
+        let (Guarded { scene, .. }, _) = &restored_with_damage().await;
+        assert_reopening_is_refused(scene).await;
+        scene.owner.rescue(None).await.unwrap();
+        assert!(texts(&history(&scene.owner, scene.stream).await).contains(&"DAMAGED".into()));
+    });
+}
+
+#[test]
+fn a_standby_keeps_the_texts_that_a_reopening_has_lost_until_they_are_purged() {
+    run(async {
+        let (Guarded { scene, standby, .. }, position) = &restored_with_damage().await;
+        scene.owner.reopen(Some(&scene.first.hint())).await.unwrap();
+        sleep(seconds(120)).await;
+        assert!(holds(standby, "DAMAGED"), "the last copy of the text is erased");
+        assert_eq!(standby.status(0).superseded_groups, [scene.owner.id()]);
+        let block = position / 64 * 64;
+        scene.owner.purge(scene.stream, vec![block..block + 64; 1]).await.unwrap();
+        sleep(seconds(120)).await;
+        assert!(!holds(standby, "DAMAGED") && !holds(standby, "chatter"));
+    });
+}
+
+#[test]
+fn no_reopening_passes_over_a_standby_that_has_more_in_a_circle_of_the_owners() {
+    for change in ["a message", "its creation", "her leave"] {
+        run(async {
+            let Guarded { scene, member, .. } = &Guarded::new().await;
+            let circle = scene.circle(&[member]).await;
+            let keeper = Keeper::new(&scene.world, "kept", &scene.first);
+            keeper.back_up().await.unwrap();
+            match change {
+                "a message" => drop(member.group.send_text(circle, "later").await.unwrap()),
+                "its creation" => drop(scene.circle(&[]).await),
+                _ => drop(scene.owner.leave(circle).await.unwrap()),
+            }
+            sleep(seconds(5)).await;
+            keeper.restore(&scene.first, &[0]).await;
+            assert_reopening_is_refused(scene).await;
+        });
+    }
+}
+
+#[test]
+fn a_replica_and_a_backup_catch_up_once_the_group_has_gone_back_to_a_copy_that_owed_purges() {
+    for filler in [0, 140] {
+        run(async {
+            let it = Guarded::new().await;
+            let (scene, site, owner) = (&it.scene, &it.scene.first, &it.scene.owner);
+            let name = owner.set_name("REGRETTED name").await.unwrap().position();
+            let message = scene.say("REGRETTED message").await;
+            scene.chatter(filler).await;
+            rescue_leaving_a_copy(&it).await;
+            for position in [name, message] {
+                owner.retract(scene.stream, position).await.unwrap();
+            }
+            sleep(seconds(120)).await;
+            assert!(!holds(site, "REGRETTED"));
+            let keeper = Keeper::new(&scene.world, "kept", site);
+            keeper.back_up().await.unwrap();
+            site.crash(1);
+            it.standby.crash_all();
+            owner.reopen(Some(&site.hint())).await.unwrap();
+            scene.trim_log().await;
+
+            keeper.back_up().await.unwrap();
+            site.start_all().await;
+            scene.through(site, 1).audit(scene.stream, 1, |_| {}).await.unwrap();
+            keeper.check().await.unwrap();
+            keeper.restore(site, &[0]).await;
+            owner.reopen(Some(&site.hint())).await.unwrap();
+            scene.audit().await;
+        });
+    }
+}
+
+#[test]
+fn going_back_to_a_copy_whose_messages_have_expired_takes_no_former_name_or_topic() {
+    run(async {
+        let it = Guarded::new().await;
+        let (scene, site, owner) = (&it.scene, &it.scene.first, &it.scene.owner);
+        for word in ["FORMER", "present"] {
+            it.member.group.set_name(&format!("{word} name")).await.unwrap();
+            scene.say("EXPIRED").await;
+            owner.set(scene.stream, Setting::Topic(format!("{word} topic"))).await.unwrap();
+        }
+        rescue_leaving_a_copy(&it).await;
+        owner.set(scene.stream, Setting::RetentionS(Some(5))).await.unwrap();
+        sleep(seconds(120)).await;
+        assert!(!holds(site, "EXPIRED"));
+        it.standby.crash_all();
+        owner.reopen(Some(&site.hint())).await.unwrap();
+        sleep(seconds(120)).await;
+        assert!(holds(site, "FORMER name") && holds(site, "FORMER topic"), "nobody purged them");
+        scene.audit().await;
+    });
+}
+
+#[test]
+fn a_restored_target_drops_its_promised_copy_once_the_group_has_gone_to_a_third_server() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let regretted = scene.say("REGRETTED").await;
+        let (target, wait, _) = promise_and_part(&scene).await;
+        wait.abort();
+        let keeper = Keeper::new(&scene.world, "kept", &target);
+        keeper.back_up().await.unwrap();
+        target.crash_all();
+        within(seconds(300), "the abort", || !scene.first.is_in_phase("")).await;
+        let _second = scene.hand_off("second").await;
+        scene.owner.retract(scene.stream, regretted).await.unwrap();
+        keeper.restore(&target, &[0]).await;
+        scene.world.heal();
+        sleep(seconds(400)).await;
+        assert!(!holds(&target, "REGRETTED") && target.status(0).is_well());
+    });
+}
