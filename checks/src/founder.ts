@@ -99,7 +99,7 @@ export class Founder {
       randomBytes(16).toString("hex"),
       { ...NO_ANNEX, turn: first === null ? null : first + 2 * stays, covers: newCovers(content) },
     ];
-    const entry = { version: 3, author: author.public, salt, deadline, content, annex };
+    const entry = { version: 4, author: author.public, salt, deadline, content, annex };
     const creates = content.kind === "Create";
     const digest = entryDigest(this.id, creates ? "00".repeat(32) : stream, entry);
     return {

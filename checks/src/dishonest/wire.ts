@@ -33,7 +33,7 @@ import type { Dictionary } from "./dictionary.js";
 
 export { Frame, Relayed, Request, Slot };
 
-const WIRE_VERSION = 5;
+const WIRE_VERSION = 6;
 const DOWN_TAG = 0x7e;
 /** It is only searched for text, and weighed. */
 const THIN = 5;

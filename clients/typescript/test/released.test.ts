@@ -7,7 +7,7 @@ import { type Fixture, startFixture } from "./fixture.js";
 
 const limit = { timeout: 120_000 };
 
-for (const format of ["1", "2", "2b", "3", "4"]) describe(`format ${format}`, () => cases(format));
+for (const format of ["1", "2", "2b", "3", "4", "5"]) describe(`format ${format}`, () => cases(format));
 
 function cases(format: string): void {
   let fixture: Fixture;

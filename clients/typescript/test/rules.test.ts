@@ -65,7 +65,7 @@ function inEachFormat(names: string[], run: (file: Json, same: (now: Json, then:
       ? Object.fromEntries(Object.keys(then).map((name) => [name, only(now[name], then[name])]))
       : now;
   const same = (now: Json, then: Json) => assert.deepEqual(only(now, then), then);
-  for (const old of [1, 2].map((format) => `format-${format}/${names[0]}`))
+  for (const old of [1, 2, 3].map((format) => `format-${format}/${names[0]}`))
     test(old, async () => void (await run(vectors(old), same)));
 }
 

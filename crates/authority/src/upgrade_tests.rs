@@ -8,8 +8,8 @@ use guildhall_machine::history::Archive;
 use guildhall_machine::*;
 use guildhall_protocol::limits::{CIRCLES_MAX, DEADLINE_S_MAX, SNAPSHOT_STREAMS_MAX};
 use guildhall_protocol::{
-    Addressed, Content, Entry, FORMAT_3, Header, InviteTerms, Policy, Profile, Refusal, Role,
-    StreamId, Time,
+    Addressed, Content, Entry, FORMAT_3, FORMAT_4, Header, InviteTerms, Policy, Profile, Refusal,
+    Role, StreamId, Time,
 };
 use guildhall_store::PackStore;
 use guildhall_testhost::{World, run};
@@ -53,9 +53,17 @@ impl Log {
         let (group, salt) = (self.id.group, self.salts.to_le_bytes());
         let entry = Entry::sign_in(self.format, &key(who), group, stream, salt, self.time, content);
         let stream = if stream == StreamId::ZERO { entry.circle(group) } else { stream };
-        let hashes = entry.hashes(group, stream);
+        self.submit(stream, entry)
+    }
+
+    fn submit(&mut self, stream: StreamId, entry: Entry) -> Result<Header, Refusal> {
+        let (hashes, salt) = (entry.hashes(self.id.group, stream), entry.salt);
         let writes = vec![Write { addressed: Addressed { stream, entry }, hashes, cited: None }];
-        self.view.replay_as(if self.format == FORMAT_3 { FORMAT } else { self.format });
+        self.view.replay_as(match self.format {
+            FORMAT_3 => 5,
+            FORMAT_4 => FORMAT,
+            earlier => earlier,
+        });
         match &self.apply(Command::Write { tenure: self.id, writes, salt }) {
             Outcome::Written(written) => match written[0] {
                 Written::New(header) => Ok(header),
@@ -168,6 +176,23 @@ fn a_stream_of_any_format_reaches_the_latest_in_steps_and_keeps_its_invites_and_
         assert_eq!(log.write(GUEST, circle, Content::Accept).is_ok(), offered);
         assert_eq!([main, circle].map(|it| log.format_of(it)), [3, if offered { 3 } else { 1 }]);
     }
+}
+
+#[test]
+fn an_entry_of_format_3_that_waited_upgrades_its_stream_and_is_taken_but_begins_none() {
+    let mut log = Log::new();
+    log.format = FORMAT_3;
+    let (main, group) = (log.main(), log.id.group);
+    log.write(OWNER, main, message()).unwrap();
+    let (size, time) = (log.group().streams[&main].size(), log.time);
+    let waited = |stream, content| {
+        Entry::sign_in(FORMAT_3, &key(OWNER), group, stream, [0xee; 16], time, content)
+    };
+    log.format = FORMAT_4;
+    assert_eq!(log.submit(main, waited(main, message())).unwrap().position, size + 1);
+    assert_eq!(log.format_of(main), FORMAT_4);
+    let creation = waited(StreamId::ZERO, create());
+    assert_eq!(log.submit(creation.circle(group), creation), Err(Refusal::Misplaced));
 }
 
 #[test]

@@ -241,6 +241,7 @@ fn settings(settings: &protocol::Settings) -> fold::Settings {
         format,
         closed,
         losses: _,
+        extensions: _,
         namings,
         rules: protocol::Rules { read_only, slow_s, no_circles, guarded, heir, closed: is_closed },
     } = *settings;

@@ -19,7 +19,7 @@ use crate::time::Reading;
 use crate::watermarks::Watermarks;
 
 /// The protocol's wire version, which a server checks before it passes a request to a log.
-const WIRE_VERSION: u8 = 5;
+const WIRE_VERSION: u8 = 6;
 /// Of letters, and of the commands in them. Letters with no version had an index here, so below 3.
 const VERSION: u8 = 5;
 /// Far more than any log reaches, and far enough from overflow.

@@ -1,13 +1,15 @@
 //! The version of what this crate puts in a log or a store.
 
 use bytes::Bytes;
-use guildhall_protocol::{DecodeError, FORMAT_1, FORMAT_2, FORMAT_3, decode, encode};
+use guildhall_protocol::{
+    Content, DecodeError, Entry, FORMAT_1, FORMAT_2, FORMAT_3, FORMAT_4, decode, encode,
+};
 
 use super::legacy::format1;
 use super::{Command, Process, View};
 
 /// The format that this release writes. It also reads every earlier one.
-pub const FORMAT: u8 = 5;
+pub const FORMAT: u8 = 6;
 
 /// Begins a command, before its format. Format 1 began with the variant, which is under 8.
 const VERSIONED: u8 = 0xff;
@@ -135,8 +137,17 @@ impl Rules {
         match self.0 {
             1 => FORMAT_1,
             2 | 3 => FORMAT_2,
-            _ => FORMAT_3,
+            4 | 5 => FORMAT_3,
+            _ => FORMAT_4,
         }
+    }
+
+    /// Whether a member's entry has a version that is taken. See [`guildhall_protocol::Settings::takes`].
+    pub fn takes(self, entry: &Entry) -> bool {
+        // A stream begins in the format of its creation.
+        let may_have_waited =
+            entry.version == FORMAT_3 && !matches!(entry.content, Content::Create { .. });
+        entry.version == self.entry_format() || may_have_waited && self.entry_format() == FORMAT_4
     }
 }
 

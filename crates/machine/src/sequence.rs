@@ -206,7 +206,7 @@ impl Sequencer<'_> {
         if entry.content.is_by_authority() {
             return Err(Refusal::NoAccess);
         }
-        if entry.version != self.rules.entry_format() {
+        if !self.rules.takes(entry) {
             return Err(Refusal::Misplaced);
         }
         if self.rules.goes_by_leaves() && self.group.is_outdated_join(&write.addressed, self.time) {
@@ -278,12 +278,12 @@ impl Sequencer<'_> {
         }
     }
 
-    /// Moves a stream to the format of `entry`, if that is the first of its format from a member or
+    /// Brings a stream up to date, if `entry` is from a member or
     /// the holder of an invite. So no stream's upgrade waits for another's, which would count them.
     fn upgrade(&mut self, stream: StreamId, entry: &Entry) -> Result<(), Refusal> {
         let is_due = |held: &Arc<Stream>| {
             let state = held.state();
-            state.settings.format < entry.version
+            state.settings.format < self.rules.entry_format()
                 && match &entry.content {
                     Content::Join { invite, .. } => state.invites.get(invite).is_some(),
                     Content::Accept | Content::Decline => {

@@ -49,7 +49,7 @@ fn a_circle_whose_time_is_ahead_of_its_group_takes_a_removal_and_a_seal() {
     let (position, previous) = (emptied.size(), emptied.tip().previous());
     let seal = Content::Seal { position, previous, server: key(SERVER).public() };
     let sealed = view.sequencer(id, [0; 16], &mut changes).unwrap().author(circle, seal, None);
-    assert_eq!(sealed.map(|header| (header.position, header.time)), Ok((4, ahead)));
+    assert_eq!(sealed.map(|header| (header.position, header.time)), Ok((5, ahead)));
 }
 
 #[test]

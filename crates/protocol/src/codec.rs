@@ -7,7 +7,7 @@ use crate::decoder::Decoder;
 use crate::sha256::Sha256;
 
 /// The format of new entries and streams. History is hashed, so every earlier one stays readable.
-pub const FORMAT_VERSION: u8 = FORMAT_3;
+pub const FORMAT_VERSION: u8 = FORMAT_4;
 
 /// The first format of entries and streams.
 pub const FORMAT_1: u8 = 1;
@@ -15,6 +15,8 @@ pub const FORMAT_1: u8 = 1;
 pub const FORMAT_2: u8 = 2;
 /// See `docs/spec/protocol.md`, "Formats".
 pub const FORMAT_3: u8 = 3;
+/// What is hashed can grow, by [`crate::Extensions`].
+pub const FORMAT_4: u8 = 4;
 
 /// Bytes that are not the canonical encoding of the expected type.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -94,7 +94,8 @@ impl State {
             Content::Create { .. } => true,
             Content::Loss { .. } => entry.version == self.settings.format.max(crate::FORMAT_3),
             Content::Upgrade => entry.version == self.settings.format + 1,
-            _ => entry.version == self.settings.format,
+            _ if entry.content.is_by_authority() => entry.version == self.settings.format,
+            _ => self.settings.takes(entry.version),
         };
         require(fits, Refusal::Misplaced)?;
         if !entry.content.is_by_authority() {
@@ -158,7 +159,7 @@ impl State {
             _ => self.keys(&author).admit(keys),
         };
         require(self.roster.get(&author).is_some_and(is_current), Refusal::NoAccess)?;
-        require(version == self.settings.format, Refusal::Misplaced)
+        require(self.settings.takes(version), Refusal::Misplaced)
     }
 
     fn settings_after(&self, entry: &Entry, position: u64) -> Option<Settings> {

@@ -18,10 +18,11 @@ mod counts;
 mod decoder;
 mod disputes;
 mod effects;
+mod ending;
 mod entry;
 mod evidence;
 mod excerpt;
-mod extension;
+mod extensions;
 mod fold;
 mod form;
 mod frame;
@@ -79,14 +80,16 @@ pub use chain::{
     RECORD_VERSION, Record, Succession, Tenure,
 };
 pub use codec::{
-    DecodeError, FORMAT_1, FORMAT_2, FORMAT_3, FORMAT_VERSION, Tag, Tagged, decode, encode, hash,
+    DecodeError, FORMAT_1, FORMAT_2, FORMAT_3, FORMAT_4, FORMAT_VERSION, Tag, Tagged, decode,
+    encode, hash,
 };
 pub use contact::Contact;
 pub use counts::Counts;
+pub use ending::Ending;
 pub use entry::{Addressed, Class, Content, Entry, EntryHashes, Positions, Salt};
 pub use evidence::{Evidence, EvidenceError, Finding, Precedents};
 pub use excerpt::HeadPath;
-pub use extension::Ending;
+pub use extensions::{Extension, Extensions};
 pub use fold::Facts;
 pub use frame::{
     Attestation, ClockFault, Frame, HandoffOutcome, Head, HeadProof, Inclusion, Listing, Offer,

@@ -128,3 +128,7 @@ pub const REASON_BYTES_MAX: usize = 200;
 
 /// Each carries about a thousand seals. Two servers that lie cannot keep a carrier busy for ever.
 pub const PARCEL_ROUNDS_MAX: usize = 1024;
+/// [Extensions](crate::Extensions) of one structure.
+pub const EXTENSIONS_MAX: usize = 16;
+/// The bytes of their values together.
+pub const EXTENSIONS_BYTES_MAX: usize = 1024;

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::codec::tagged;
-use crate::extension::extended;
+use crate::ending::extended;
 use crate::{
     Chain, Claim, Content, Ending, GroupId, Hash, Overruling, PublicKey, RECORD_VERSION, SecretKey,
     Settlement, Signature, Signed, Tag, Tenure, Time, hash,

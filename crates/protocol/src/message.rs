@@ -16,7 +16,7 @@ use crate::{DecodeError, Member, Problem, Token, encode};
 
 /// The version of requests and frames, among clients, servers and replicas. A release speaks one.
 /// It rises with any change that an addition cannot carry, a new format of entries included.
-pub const WIRE_VERSION: u8 = 5;
+pub const WIRE_VERSION: u8 = 6;
 
 /// The lists of a request may take this many times its size in memory, and this much more, which
 /// holds one statement's verdicts. No list that an honest caller sends comes near either.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::extension::{Ending, extended};
+use crate::ending::{Ending, extended};
 use crate::{Keys, Naming, PublicKey, Time};
 
 /// A member's rank in one stream.

@@ -5,9 +5,12 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, Serializer};
 
-use crate::extension::{Ending, extended};
+use crate::ending::{Ending, extended};
 use crate::limits::{CHAIN_RECORDS_MAX, KEYS_BYTES_MAX, KEYS_MAX};
-use crate::{Content, Entry, FORMAT_1, FORMAT_2, FORMAT_3, Naming, PublicKey, Rule, Rules, Time};
+use crate::{
+    Content, Entry, Extensions, FORMAT_1, FORMAT_2, FORMAT_3, FORMAT_4, Naming, PublicKey, Rule,
+    Rules, Time,
+};
 
 /// How much history a new member may read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,6 +70,9 @@ pub struct Settings {
     /// Who may do what.
     #[serde(default)]
     pub rules: Rules,
+    /// What later releases add.
+    #[serde(default)]
+    pub extensions: Extensions,
 }
 
 /// How a circle came to be empty.
@@ -105,7 +111,13 @@ struct Losses(
 );
 
 /// What format 3 adds.
-type Added = (Losses, [Option<Naming>; 2], Rules);
+type Added = (Losses, Ending<Naming, AddedIn4>, Option<Naming>, Rules);
+
+/// What format 4 adds.
+#[derive(Default, Serialize, Deserialize)]
+struct AddedIn4 {
+    extensions: Extensions,
+}
 
 type Packed<Text, Keys> =
     (Text, Text, Option<u64>, Option<u32>, bool, Keys, Ending<u64, Ending<Closing, Added>>);
@@ -132,6 +144,12 @@ impl Settings {
     /// The policy for members who join now.
     pub fn policy(&self) -> Policy {
         self.full_since.map_or(Policy::SinceJoin, |_| Policy::Full)
+    }
+
+    /// Whether a member's entry may have this `version`. Format 4 takes those of format 3 too, which
+    /// may have waited in an outbox. So its rules go by the stream's format, and never the entry's.
+    pub fn takes(&self, version: u8) -> bool {
+        version == self.format || (version, self.format) == (FORMAT_3, FORMAT_4)
     }
 
     /// The settings after `entry` at `position`, or `None` if it leaves them alone. A
@@ -192,10 +210,10 @@ impl Settings {
 
     fn packed(&self) -> Packed<&str, BorrowedKeys<'_>> {
         let Self { full_since, retention_s, keys_open, seal, format, closed, .. } = *self;
-        let added = Ending::new(
-            closed,
-            (format > FORMAT_2).then(|| (Losses(self.losses.clone()), self.namings, self.rules)),
-        );
+        let in_4 = (format > FORMAT_3).then(|| AddedIn4 { extensions: self.extensions.clone() });
+        let [name, topic] = self.namings;
+        let in_3 = || (Losses(self.losses.clone()), Ending::new(name, in_4), topic, self.rules);
+        let added = Ending::new(closed, (format > FORMAT_2).then(in_3));
         let ending = Ending::new(seal, (format > FORMAT_1).then_some(added));
         let keys = BorrowedKeys(&self.keys);
         (&self.name, &self.topic, full_since, retention_s, keys_open, keys, ending)
@@ -211,13 +229,16 @@ impl Settings {
     fn unpacked(packed: Packed<String, Keys>) -> Self {
         let (name, topic, full_since, retention_s, keys_open, Keys(keys), ending) = packed;
         let (seal, added) = ending.split();
-        let (format, closed, (losses, namings, rules)) = match added.map(Ending::split) {
+        let (format, closed, (losses, namings, rules, in_4)) = match added.map(Ending::split) {
             None => (FORMAT_1, None, Default::default()),
             Some((closed, None)) => (FORMAT_2, closed, Default::default()),
-            Some((closed, Some((Losses(losses), namings, rules)))) => {
-                (FORMAT_3, closed, (losses, namings, rules))
+            Some((closed, Some((Losses(losses), name, topic, rules)))) => {
+                let (name, in_4) = name.split();
+                let format = if in_4.is_some() { FORMAT_4 } else { FORMAT_3 };
+                (format, closed, (losses, [name, topic], rules, in_4))
             }
         };
+        let AddedIn4 { extensions } = in_4.unwrap_or_default();
         Self {
             name,
             topic,
@@ -231,6 +252,7 @@ impl Settings {
             losses,
             namings,
             rules,
+            extensions,
         }
     }
 }

@@ -209,7 +209,8 @@ impl Tagged for Settings {
     fn digest(&self) -> Hash {
         // A copy of all but the keys, which may be many.
         let (name, topic, losses) = (self.name.clone(), self.topic.clone(), self.losses.clone());
-        let mut stripped = Self { name, topic, losses, keys: Default::default(), ..*self };
+        let (keys, extensions) = (Default::default(), self.extensions.clone());
+        let mut stripped = Self { name, topic, losses, keys, extensions, ..*self };
         for (text, naming) in stripped.texts_mut() {
             naming.iter_mut().for_each(|it| it.cover.strip(text));
         }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::tagged;
-use crate::extension::extended;
+use crate::ending::extended;
 use crate::limits::{NOTE_BYTES_MAX, VAULT_NOTES_MAX};
 use crate::markers::SEALED_BYTES;
 use crate::{

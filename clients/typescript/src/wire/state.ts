@@ -12,7 +12,6 @@ import {
   list,
   map,
   option,
-  pair,
   reshaped,
   string,
   struct,
@@ -20,16 +19,18 @@ import {
   u64,
   variants,
 } from "./bcs.js";
+import { Extensions } from "./extensions.js";
 
 /** The format of new entries and streams, and each format, since all stay readable. */
-export const FORMAT_VERSION: number = 3;
+export const FORMAT_VERSION: number = 4;
 export const FORMAT_1: number = 1;
 export const FORMAT_2: number = 2;
 export const FORMAT_3: number = 3;
+export const FORMAT_4: number = 4;
 /** The format of chain records. */
 export const RECORD_VERSION = 1;
 /** Of requests and frames. */
-export const WIRE_VERSION = 5;
+export const WIRE_VERSION = 6;
 
 export const Hash = fixed(32);
 export type Hash = Infer<typeof Hash>;
@@ -152,6 +153,14 @@ export const NO_RULES: Rules = {
   closed: false,
 };
 
+const AddedIn4 = struct({ extensions: Extensions });
+const AddedIn3 = struct({
+  losses: list(u64, 1024),
+  name: ending(Naming, AddedIn4),
+  topic: option(Naming),
+  rules: Rules,
+});
+
 export const Settings = reshaped(
   struct({
     name: string,
@@ -160,23 +169,26 @@ export const Settings = reshaped(
     retention_s: option(u32),
     keys_open: bool,
     keys: map(bytes, 128),
-    end: ending(
-      u64,
-      ending(Closing, struct({ losses: list(u64, 1024), namings: pair(option(Naming), option(Naming)), rules: Rules })),
-    ),
+    end: ending(u64, ending(Closing, AddedIn3)),
   }),
-  ({ end: [seal, added], ...rest }) => ({
-    ...rest,
-    seal,
-    format: added === undefined ? FORMAT_1 : added[1] === undefined ? FORMAT_2 : FORMAT_3,
-    closed: added?.[0] ?? null,
-    losses: added?.[1]?.losses ?? [],
-    namings: added?.[1]?.namings ?? ([null, null] as const),
-    rules: added?.[1]?.rules ?? NO_RULES,
-  }),
-  ({ seal, format, closed, losses, namings, rules, ...rest }) => {
-    const added = [closed, format > FORMAT_2 ? { losses, namings, rules } : undefined] as const;
-    return { ...rest, end: [seal, format > FORMAT_1 ? added : undefined] as const };
+  ({ end: [seal, in2], ...rest }) => {
+    const in3 = in2?.[1];
+    const in4 = in3?.name[1];
+    return {
+      ...rest,
+      seal,
+      format: in4 ? FORMAT_4 : in3 ? FORMAT_3 : in2 ? FORMAT_2 : FORMAT_1,
+      closed: in2?.[0] ?? null,
+      losses: in3?.losses ?? [],
+      namings: [in3?.name[0] ?? null, in3?.topic ?? null] as const,
+      rules: in3?.rules ?? NO_RULES,
+      extensions: in4?.extensions ?? [],
+    };
+  },
+  ({ seal, format, closed, losses, namings: [name, topic], rules, extensions, ...rest }) => {
+    const in4 = format > FORMAT_3 ? { extensions } : undefined;
+    const in3 = format > FORMAT_2 ? { losses, name: [name, in4] as const, topic, rules } : undefined;
+    return { ...rest, end: [seal, format > FORMAT_1 ? ([closed, in3] as const) : undefined] as const };
   },
 );
 export type Settings = Infer<typeof Settings>;

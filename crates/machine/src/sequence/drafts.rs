@@ -14,7 +14,7 @@ impl Stream {
         content: Content,
     ) -> Entry {
         let format = match content {
-            Content::Loss { .. } => FORMAT_3,
+            Content::Loss { .. } => self.state().settings.format.max(FORMAT_3),
             _ => self.state().settings.format + u8::from(content == Content::Upgrade),
         };
         // Entries of one command must not show, by their salts, that they belong together.

@@ -133,7 +133,7 @@ fn run(seed: u64) -> (Authority, StreamId, BTreeSet<(String, bool)>) {
         let salt = [dice.below(256) as u8; 16];
         let is_odd = dice.below(20) == 0;
         let usual = model.settings.format + u8::from(content == Content::Upgrade);
-        let version = if is_odd { 1 + dice.below(3) as u8 } else { usual };
+        let version = if is_odd { 1 + dice.below(4) as u8 } else { usual };
         let mut entry =
             Entry::sign_in(version, &key(author), group.group(), stream, salt, deadline, content);
         if version >= 3 {
@@ -224,7 +224,7 @@ fn whatever_the_fold_accepts_verifies_in_a_tail_of_each_mode() {
 #[test]
 fn an_entry_of_another_version_is_refused() {
     let mut group = early();
-    for version in [0, 1, 2, 4] {
+    for version in [0, 1, 2, 5] {
         let entry = Entry { version, ..group.entry(&key("ada"), group.main(), message("next")) };
         assert_eq!(group.commit(group.main(), entry), Err(Refusal::Misplaced));
     }

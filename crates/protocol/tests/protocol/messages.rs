@@ -6,7 +6,7 @@ use crate::story::*;
 
 #[test]
 fn the_answer_to_another_version_keeps_the_form_that_every_release_reads() {
-    let sentence = "format version 9 is not supported; this release speaks version 5";
+    let sentence = "format version 9 is not supported; this release speaks version 6";
     let error = Request::from_bytes(&[9, 0xff]).unwrap_err();
     let frame = Frame::Problem(Problem::BadRequest(error.to_string())).to_bytes();
     let text = format!("{sentence}; the server needs an upgrade");
@@ -14,9 +14,9 @@ fn the_answer_to_another_version_keeps_the_form_that_every_release_reads() {
 
     let reported = |text: &str| Mismatch::reported_by(&Problem::BadRequest(text.into()));
     for text in [sentence, &text] {
-        assert_eq!(reported(text), Some(Mismatch { caller: 9, called: 5 }));
+        assert_eq!(reported(text), Some(Mismatch { caller: 9, called: 6 }));
     }
-    for text in ["", "format version 9", &sentence.replace('9', "5"), &format!("{sentence}000")] {
+    for text in ["", "format version 9", &sentence.replace('9', "6"), &format!("{sentence}000")] {
         assert_eq!(reported(text), None, "{text}");
     }
 }

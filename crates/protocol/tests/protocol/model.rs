@@ -108,7 +108,7 @@ impl Model {
             Content::Add { .. } => entry.version == 1,
             _ => true,
         };
-        check(is_there && entry.version <= 3, Misplaced)?;
+        check(is_there && entry.version <= 4, Misplaced)?;
         let is_own = is_about_own_place(&entry.content);
         check(entry.annex.turn.is_some() || !is_own || entry.version < 3, Misplaced)?;
         check(time <= entry.deadline, DeadlinePassed)?;
@@ -196,7 +196,9 @@ impl Model {
             let earliest = u128::from_le_bytes(entry.salt) >> 64;
             check(earliest <= self.log.len() as u128, Misplaced)?;
         }
-        check(entry.version == next.settings.format, Misplaced)?;
+        let has_waited =
+            (entry.version, next.settings.format) == (3, 4) && !entry.content.is_by_authority();
+        check(entry.version == next.settings.format || has_waited, Misplaced)?;
         let turn = self.turn(author);
         check(!is_own || entry.annex.turn.is_none_or(|named| named == turn), WrongTurn(turn))?;
         for user in BTreeSet::from_iter(self.roster.keys().chain(next.roster.keys())) {

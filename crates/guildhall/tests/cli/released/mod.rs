@@ -45,6 +45,7 @@ cases_of!(format_2, "2");
 cases_of!(format_2b, "2b");
 cases_of!(format_3, "3");
 cases_of!(format_4, "4");
+cases_of!(format_5, "5");
 
 struct Released {
     ember: LocalServer,
@@ -320,7 +321,10 @@ fn a_resume_shows_a_stay_that_ended_unread_under_the_release(released: Released)
 
 #[test]
 fn a_handoff_that_only_the_logs_hold_stands_and_so_does_an_open_offer() {
-    ["2", "2b", "3", "4"].into_iter().map(Released::start).for_each(assert_handoff_and_offer_stand);
+    ["2", "2b", "3", "4", "5"]
+        .into_iter()
+        .map(Released::start)
+        .for_each(assert_handoff_and_offer_stand);
 }
 
 fn assert_handoff_and_offer_stand(released: Released) {
@@ -340,7 +344,7 @@ fn assert_handoff_and_offer_stand(released: Released) {
 
 #[test]
 fn cards_that_were_kept_beside_the_stream_follow_a_handoff_with_no_write_before_it() {
-    for format in ["2", "2b", "3", "4"] {
+    for format in ["2", "2b", "3", "4", "5"] {
         let mut released = Released::start(format);
         stop_all(&mut released.hearth, Signal::KILL);
         released.confirm_time();

@@ -12,7 +12,7 @@ fn declared(copy: Authority) -> Authority {
     let order = Some(key("ben").sign(chain.loss_order(server)));
     let loss = chain.loss((server, tenure_key(3).public()), 2, copy.time, order);
     let chain = chain.appended(&[Record::Loss(key("server 0").sign(loss))]).unwrap();
-    Authority { chain, format: FORMAT_VERSION, ..copy }
+    Authority { chain, format: copy.format.max(FORMAT_3), ..copy }
 }
 
 fn loss_slot(group: &Authority, stream: StreamId) -> Content {
@@ -177,7 +177,7 @@ fn a_loss_slot_makes_the_chains_owner_the_rosters_and_upgrades_any_format() {
         let state = group.wide().state();
         let role = |name| state.roster.get(&id(name)).map(|member| member.role);
         assert_eq!([role("olga"), role("ben")], [Some(Role::Moderator), Some(Role::Owner)]);
-        assert!(state.bans.is_empty() && state.settings.format == FORMAT_VERSION);
+        assert!(state.bans.is_empty() && state.settings.format == format.max(FORMAT_3));
         assert!(state.invites.get(&id("invite")).unwrap().origin.is_some());
         let header = group.join("ada");
         assert_eq!(group.chain.position(&header), Some(BASE + 4));

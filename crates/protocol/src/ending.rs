@@ -3,7 +3,8 @@
 //! A roster row, an invite and the settings each end in an option, whose first byte is 0 or 1.
 //! A 2 in that place means format 2: the option follows, and then the added fields. So rows of both
 //! formats can share a map, and moving a stream to format 2 need not rewrite its roster.
-//! What format 2 adds to the settings ends in an option too, which format 3 extends in the same way.
+//! What format 2 adds to the settings ends in an option too, which format 3 extends in the same way,
+//! and format 4 extends the first option of that.
 
 use serde::{Deserialize, Serialize};
 
