@@ -1,6 +1,6 @@
 # K1259: an open page kept purged names
 
-**Fixed in the page. A library's session is still not told.** Found by the tester of the homes, a model.
+**Fixed.** Found by the tester of the homes, a model.
 
 **Cause.** After a purge the page asked for names again only if it knew of a former member. A light tail skips the ban, so it knew of none.
 
@@ -14,9 +14,7 @@ An offer that had died with its maker's right stayed on screen until the next sn
 
 **Cause.** The page took its list for current until an `Offers` frame came. The protocol sends none for a lapse, or for a change of name, which is no news for someone outside.
 
-**Fix.** While it shows an offer, the page reads the list again every 30 s. That is its cost too.
+**Fix.** While the user has an offer, a session of either library reads the list again every 30 s, and tells the application if it differs. It also reads it before it passes an `Offers` frame on, so that the application's list is never older than the one that it compares with. Those reads are its cost.
+A frame from the authority lost: each purge or demotion would walk up to 65,536 offers while the log is applied, at any member's wish.
 
-**Test.** `an offer on an open page loses its circle's purged name`, in `names.test.ts`, seen to fail first.
-
-**Open.** An application that keeps the list must do the same. A frame from the authority was not built: each purge or demotion would walk up to 65,536 offers while the log is applied, at any member's wish.
-The expected failure is `an_open_session_hears_that_the_name_in_its_offer_is_purged`, in `known/purges.rs`.
+**Tests.** `an offer on an open page loses its circle's purged name`, in `names.test.ts`, and `server/private/offered_names.rs`, which was the expected failure.

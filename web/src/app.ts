@@ -12,7 +12,8 @@ import { showMe } from "./me.js";
 import { describeLoss, lastCopied } from "./notices.js";
 import { clearProblem, needsToken, showProblem } from "./problems.js";
 import { outlast } from "./retry.js";
-import { askToKeep, KeptGroup, loadGroup, loadGroups, loadName, saveName } from "./storage.js";
+import { askToKeep, KeptGroup, loadGroup, loadGroups, loadName, recoverGroups, saveName } from "./storage.js";
+import { openKeys } from "./stored-keys.js";
 import { SCREEN_MESSAGES } from "./timeline.js";
 import { Unread } from "./unread.js";
 
@@ -190,6 +191,8 @@ async function start(): Promise<void> {
   // Such as a save that finds no room.
   addEventListener("unhandledrejection", ({ reason }) => showProblem(reason));
   ignoreRepeatedClicks();
+  await openKeys();
+  await recoverGroups();
   reloadOnOtherKey();
   const account = new Account(
     await outlast(fetchHome, () => showProblem("this site cannot be reached. The page keeps trying")),

@@ -13,7 +13,7 @@ import {
 } from "guildhall";
 import { outlast } from "./retry.js";
 import { KeptGroup, loadGroup, loadGroups } from "./storage.js";
-import { load, store, storeNew } from "./stored-keys.js";
+import { amend, KEYS, load, store, withPhrase } from "./stored-keys.js";
 
 export function loadKey(): Keyring {
   return Keyring.import(load().keyring);
@@ -23,7 +23,7 @@ export function loadKey(): Keyring {
 export function reloadOnOtherKey(): void {
   const nameOf = ({ public: user, keys }: Keyring) => `${user} ${keys.number}`;
   const own = nameOf(loadKey());
-  addEventListener("storage", ({ key }) => key === "guildhall.keys" && nameOf(loadKey()) !== own && location.reload());
+  addEventListener("storage", ({ key }) => key === KEYS && nameOf(loadKey()) !== own && location.reload());
 }
 
 export function unsavedPhrase(): string | undefined {
@@ -91,16 +91,16 @@ export class Account {
   async list(client: Client, group: Group): Promise<void> {
     if (!client.keyring.certificate) return;
     await client.deposit(handleOf(client), [group, ...(await savedGroups(client))]);
-    store({ ...load(), listed: true });
+    if (!load().listed) await amend({ listed: true });
   }
 
   async addPhrase(): Promise<void> {
     const old = load();
-    storeNew(loadKey().withRecovery());
+    await store(withPhrase(loadKey().withRecovery()));
     const client = this.client();
     // Each group keeps the first that it hears of, so a second device must not spread another.
-    await client.deposit(handleOf(client), []).catch((error: unknown) => {
-      if (error instanceof KeyError) store(old);
+    await client.deposit(handleOf(client), []).catch(async (error: unknown) => {
+      if (error instanceof KeyError) await store(old);
       throw error;
     });
     throwIfUntold(await client.announceKeys(await savedGroups(client)));
@@ -112,7 +112,7 @@ export class Account {
     client.keyring.unlocked(Phrase.parse(typed));
     await this.register(client);
     await client.deposit(handleOf(client), await savedGroups(client));
-    store({ ...load(), unsaved: undefined, listed: true });
+    await amend({ unsaved: undefined, listed: true });
   }
 
   /** Once the key has changed, what is left undone is stored, for the next load of the page to show. */
@@ -120,13 +120,13 @@ export class Account {
     const old = this.client().withKeys(loadKey().unlocked(Phrase.parse(typed)));
     const saved = await savedGroups(old);
     const { client, groups } = await (isAllListed ? old.replacementOfAll(saved) : old.replacement(saved));
-    store({ keyring: client.keyring.export(), listed: true, unfinished: { groups: [], isInDoubt: true } });
+    await store({ keyring: client.keyring.export(), listed: true, unfinished: { groups: [], isInDoubt: true } });
     this.isReplacing = true;
     const untold = await client.announceKeys(groups);
     const missed = [...untold.groups.keys()].map((id) => ({ id, name: loadGroup(id)?.name || id.slice(0, 8) }));
     const gone = missed.filter(({ id }) => givenUp.includes(id));
     const [left, isInDoubt] = [missed.filter((group) => !gone.includes(group)), untold.home !== null];
-    store({ ...load(), gone, unfinished: isInDoubt || left.length > 0 ? { groups: left, isInDoubt } : undefined });
+    await amend({ gone, unfinished: isInDoubt || left.length > 0 ? { groups: left, isInDoubt } : undefined });
     // The user can only check a list that has what their home does know.
     if (isInDoubt) await keepAll(client, groups.slice(saved.length));
   }
@@ -138,7 +138,7 @@ export class Account {
       throw new Error("this browser holds another member, who would be lost; use another browser profile");
     // The home may not have heard of this browser's latest key.
     const keyring = (isSame && old.keys.number > client.keyring.keys.number ? old : client.keyring).export();
-    store({ keyring, listed: true, unfinished: keyring === load().keyring ? load().unfinished : undefined });
+    await store({ keyring, listed: true, unfinished: keyring === load().keyring ? load().unfinished : undefined });
     await keepAll(client, groups);
   }
 }

@@ -3,7 +3,7 @@
 import { ask, labelled } from "./dialog.js";
 import { banner, button, byId, element, quoted } from "./dom.js";
 import { type Account, loadKey, unsavedPhrase } from "./keyring.js";
-import { load, type Unfinished } from "./stored-keys.js";
+import { KEYS, load, type Unfinished } from "./stored-keys.js";
 
 type Parts = (Node | string)[];
 
@@ -15,7 +15,7 @@ export class Keys {
   constructor(private readonly account: Account) {
     byId("restore").addEventListener("click", () => this.restore());
     // Another tab may have saved the phrase.
-    addEventListener("storage", ({ key }) => key === "guildhall.keys" && this.remind());
+    addEventListener("storage", ({ key }) => key === KEYS && this.remind());
     this.remind();
   }
 

@@ -7,8 +7,6 @@ import { once } from "./problems.js";
 import { outlast } from "./retry.js";
 
 const SHOWN_MAX = 20;
-/** No frame tells someone outside a circle that its name was purged, or that an offer has lapsed. */
-const TRUSTED_MS = 30_000;
 
 export class Offers {
   readonly root = element("ul", "");
@@ -17,7 +15,6 @@ export class Offers {
   private drawn = "";
   private asked = 0;
   private mayHaveAny = false;
-  private expiry: ReturnType<typeof setTimeout> | undefined;
 
   constructor(
     private readonly group: Group,
@@ -35,7 +32,6 @@ export class Offers {
 
   private async refresh(): Promise<void> {
     this.mayHaveAny = true;
-    clearTimeout(this.expiry);
     const turn = ++this.asked;
     const list = async () => {
       const offers: Offer[] = [];
@@ -46,7 +42,6 @@ export class Offers {
     const offers = await outlast(list).catch(() => null);
     if (!offers || turn !== this.asked) return;
     this.mayHaveAny = offers.length > 0;
-    if (this.mayHaveAny && this.root.isConnected) this.expiry = setTimeout(() => this.refresh(), TRUSTED_MS);
     // Redrawing would take the buttons away from under a click.
     if (JSON.stringify(offers) === this.drawn) return;
     this.drawn = JSON.stringify(offers);

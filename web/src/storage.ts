@@ -1,10 +1,11 @@
 // What this browser keeps for this site: the user's name and list of groups, and in IndexedDB each group's saved state.
 
 import type { Client, Group, InviteLink, Store } from "guildhall";
-import { type IDBPDatabase, openDB } from "idb";
+import { Table } from "./durable.js";
 import { holdsKeyOf } from "./stored-keys.js";
 
 const GROUP_PREFIX = "guildhall.group.";
+const OPEN_PREFIX = "guildhall.open.";
 /** A save takes as long as the user has streams, so a busy tail cannot have one for each event. Another update follows each. */
 const SAVE_PAUSE_MS = 2000;
 const BY_NAME = new Intl.Collator(undefined, { numeric: true });
@@ -29,7 +30,7 @@ export interface StoredGroup {
   readonly name: string;
   /** Release 0.4.0 and earlier kept the state here. */
   readonly saved?: string | undefined;
-  /** The stream that was last on screen. */
+  /** The stream that was last on screen in any tab. */
   readonly open?: string;
   /** When it was last on screen. */
   readonly visitedMs?: number;
@@ -43,32 +44,21 @@ export function loadGroups(): StoredGroup[] {
   return groups.sort((one, other) => BY_NAME.compare(one.name, other.name));
 }
 
-let database: Promise<IDBPDatabase> | undefined;
+const states = new Table("guildhall", "groups");
+/** Each group's id and name, with whose it is. */
+const memberships = new Table("guildhall.memberships", "memberships");
 
-/** A browser may close the connection at any time. It then refuses each transaction before that has begun. */
-async function withDatabase<T>(job: (opened: IDBPDatabase) => Promise<T>): Promise<T> {
-  const held = database;
-  const opened = await held?.catch(() => null);
-  try {
-    if (opened) return await job(opened);
-  } catch (error) {
-    if (!(error instanceof DOMException && error.name === "InvalidStateError")) throw error;
+/** Lists again what a killed browser had not yet written to `localStorage`. */
+export async function recoverGroups(): Promise<void> {
+  for (const text of await memberships.readAll()) {
+    const { user, id, name }: StoredGroup & { user: string } = JSON.parse(text);
+    if (!loadGroup(id) && holdsKeyOf(user)) localStorage.setItem(GROUP_PREFIX + id, JSON.stringify({ id, name }));
   }
-  if (!database || database === held)
-    database = openDB("guildhall", 1, { upgrade: (empty) => empty.createObjectStore("groups") });
-  return job(await database);
 }
 
-/** A transaction keeps tabs apart, which `localStorage` does not, so two of them never both send one message. */
+/** Two tabs never both send one message, since each update is a transaction. */
 function storeOf(id: string): Store {
-  return {
-    read: () => withDatabase(async (opened) => (await opened.get("groups", id)) ?? null),
-    update: (change) =>
-      withDatabase(async (opened) => {
-        const { store, done } = opened.transaction("groups", "readwrite", { durability: "strict" });
-        await Promise.all([store.get(id).then((stored) => store.put(change(stored ?? null), id)), done]);
-      }),
-  };
+  return { read: () => states.read(id), update: async (change) => void (await states.update(id, change)) };
 }
 
 /** One group as this tab has it, and its place in the storage that all tabs share. */
@@ -88,7 +78,9 @@ export class KeptGroup {
     private readonly store: Store,
     listed: StoredGroup | null,
   ) {
-    [this.name, this.open, this.end] = [listed?.name, listed?.open ?? group.id, listed?.end ?? null];
+    [this.name, this.end] = [listed?.name, listed?.end ?? null];
+    // A reload must show this tab's own stream, or what is typed next would go to another's readers.
+    this.open = sessionStorage.getItem(OPEN_PREFIX + group.id) ?? listed?.open ?? group.id;
     this.lastTenure = group.chain?.current.record;
     const flush = () => this.state === "owed" && this.save();
     addEventListener("pagehide", flush);
@@ -119,12 +111,18 @@ export class KeptGroup {
 
   setOpen(stream: string): void {
     this.open = stream;
+    sessionStorage.setItem(OPEN_PREFIX + this.group.id, stream);
     this.list(loadGroup(this.group.id)?.saved);
   }
 
   async save(): Promise<void> {
     if (this.name === undefined) return;
-    await this.keep().persist();
+    const [{ user, name }, { id }] = [this, this.keep()];
+    const isNew = loadGroup(id)?.name !== name;
+    await Promise.all([
+      this.group.persist(),
+      isNew && memberships.update(id, () => JSON.stringify({ user, id, name })),
+    ]);
     this.list(undefined);
   }
 

@@ -1,6 +1,10 @@
 // What this browser stores of its user's keys.
 
 import { Keyring } from "guildhall";
+import { Table } from "./durable.js";
+
+export const KEYS = "guildhall.keys";
+const table = new Table(KEYS, "keys");
 
 export interface Missed {
   readonly id: string;
@@ -27,22 +31,39 @@ interface Stored {
 }
 
 function read(): Stored | null {
-  const [text, first] = [localStorage.getItem("guildhall.keys"), localStorage.getItem("guildhall.key")];
+  const [text, first] = [localStorage.getItem(KEYS), localStorage.getItem("guildhall.key")];
   return text ? JSON.parse(text) : first ? { keyring: first } : null;
 }
 
-/** Makes a new user if there is none. */
+let opened: Stored;
+
+/** Comes before any other call. It makes a new user if there is none. Releases up to 0.6.0 kept only the copy. */
+export async function openKeys(): Promise<void> {
+  await update((stored) => stored ?? read() ?? withPhrase(Keyring.generate()));
+}
+
 export function load(): Stored {
-  return read() ?? storeNew(Keyring.generate());
+  return read() ?? opened;
 }
 
-export function store(stored: Stored): Stored {
-  localStorage.setItem("guildhall.keys", JSON.stringify(stored));
-  return stored;
+/** No tab sees the change, and so signs with its key, before the disk has it. */
+async function update(change: (stored: Stored | null) => Stored): Promise<void> {
+  const text = await table.update(KEYS, (stored) => JSON.stringify(change(stored ? JSON.parse(stored) : null)));
+  opened = JSON.parse(text);
+  localStorage.setItem(KEYS, text);
 }
 
-export function storeNew(keyring: Keyring): Stored {
-  return store({ keyring: keyring.export(), unsaved: keyring.phrase?.words() });
+export function store(stored: Stored): Promise<void> {
+  return update(() => stored);
+}
+
+/** Leaves the rest as it is, since another tab may have changed that. */
+export function amend(fields: Partial<Stored>): Promise<void> {
+  return update((stored) => ({ ...(stored ?? load()), ...fields }));
+}
+
+export function withPhrase(keyring: Keyring): Stored {
+  return { keyring: keyring.export(), unsaved: keyring.phrase?.words() };
 }
 
 /** False in a tab that has stayed open while the site's data was cleared. */

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::failure::{Failure, Outcome};
 use crate::files;
-use crate::store::{Home, Store, load, save};
+use crate::store::{Home, Store, load, save_if_changed};
 
 /// What a profile holds of its user's keys.
 #[derive(Clone, Serialize, Deserialize)]
@@ -108,9 +108,10 @@ impl Store {
     ) -> Outcome<SavedKeys> {
         let (path, rest) = (self.key_file(), self.key_file().with_file_name(KEYS_FILE));
         let _lock = self.lock()?;
-        let keys = change(self.keys()?)?;
+        let old = self.keys()?;
+        let keys = change(old.clone())?;
         // In this order, a crash between the two loses nothing.
-        save(&rest, &keys)?;
+        save_if_changed(&rest, old.as_ref(), &keys)?;
         if !path.exists() {
             files::save_key(&path, keys.keyring.first())?;
         }

@@ -19,7 +19,8 @@ use crate::files;
 use crate::locks::{Lock, Patience};
 use crate::names::short;
 
-const FORMAT_VERSION: u32 = 1;
+/// Raised whenever the release before could not read a file, so that it names the cause.
+const FORMAT_VERSION: u32 = 2;
 
 /// Where the user is registered.
 #[derive(Clone, Serialize, Deserialize)]
@@ -136,7 +137,7 @@ impl Store {
 
     pub fn set_home(&self, home: Option<&Home>) -> Outcome {
         let _lock = self.lock()?;
-        save(&self.home_file(), home)
+        save_if_changed(&self.home_file(), self.home().ok(), home.cloned())
     }
 
     /// Gives the home other addresses, unless another command has changed it from `read`.
@@ -205,7 +206,8 @@ impl Store {
         change: impl FnOnce(Option<SavedGroup>) -> SavedGroup,
     ) -> Outcome {
         let _lock = self.lock()?;
-        save(&self.group_file(group), change(self.group(group)?))
+        let old = self.group(group)?;
+        save_if_changed(&self.group_file(group), old.clone(), change(old))
     }
 
     /// Gives the addresses in `state` to the other groups at its server. One whose file cannot be
@@ -283,6 +285,14 @@ pub fn save(path: &Path, contents: impl Serialize) -> Outcome {
     files::replace(path, &text.at("write", path)?)
 }
 
+/// Leaves a file that `old` was read from as it is, unless `new` differs. So a command that has learnt
+/// nothing does not take the profile from the release that wrote it.
+pub fn save_if_changed<T: Serialize>(path: &Path, old: Option<T>, new: T) -> Outcome {
+    let text = |contents: &T| serde_json::to_vec(contents).ok();
+    let is_same = path.exists() && old.is_some_and(|old| text(&old) == text(&new));
+    if is_same { Ok(()) } else { save(path, new) }
+}
+
 pub fn load<T: DeserializeOwned>(path: &Path) -> Outcome<Option<T>> {
     load_with(path, parse)
 }
@@ -303,7 +313,7 @@ pub fn read<T: DeserializeOwned>(path: &Path) -> Outcome<T> {
 
 fn parse<T: DeserializeOwned>(text: &str, path: &Path) -> Outcome<T> {
     let outline: Versioned<serde::de::IgnoredAny> = serde_json::from_str(text).at("read", path)?;
-    if outline.version != FORMAT_VERSION {
+    if outline.version > FORMAT_VERSION {
         let unknown = Err(format!("it has format version {}", outline.version)).at("read", path);
         return unknown.map_err(|failure| failure.next("use the later release that wrote it"));
     }

@@ -19,6 +19,7 @@ import { Blocked, Declined, Forked, Full, Incompatible, Refused, Unreachable } f
 import type { Terms, Won } from "./exchange.js";
 import { LostRanges } from "./lost-ranges.js";
 import { newestOf } from "./newest.js";
+import { OfferWatch } from "./offer-watch.js";
 import { type Cursor, cursorAfter, cursorAt, isDue, left, pageMode, renumbered } from "./progress.js";
 import type { GroupReader } from "./reader.js";
 import { noteCommits } from "./record/notes.js";
@@ -126,6 +127,7 @@ export class Follower {
   private readonly closed = new AbortController();
   /** Ends the present tail, or the try to open one. */
   private round = new AbortController();
+  private readonly offers: OfferWatch;
   private readonly spotChecks: SpotChecks;
   /** Makes a tail that waits for a frame look at its spot checks. */
   private wake = () => {};
@@ -170,6 +172,7 @@ export class Follower {
     this.isNewestFirst = (view.newestFirst ?? false) && this.mode !== "Heads";
     this.spotChecks = new SpotChecks(parts, () => this.wake());
     parts.spotChecks = this.spotChecks;
+    this.offers = new OfferWatch(reader, this.closed.signal, () => this.wake());
     reader.tailing = true;
     const close = () => this.close();
     view.signal?.addEventListener("abort", close);
@@ -508,6 +511,7 @@ export class Follower {
       this.spotChecks.setLooksLive(this.isReachable && this.parts.requester.isRelayed);
       const checkMs = this.spotChecks.poll(this.followed, signal);
       yield* this.tellReachable();
+      while (this.offers.takeNews()) yield { kind: "Offers" };
       if (checkMs === null) return { kind: "Renew" };
       const start = performance.now();
       coming ??= opened.next(periodMs, () => {
@@ -546,7 +550,7 @@ export class Follower {
       // No tail crosses a loss.
       if (this.breaks !== directory.breaks) return;
       if (frame.kind === "Status") yield* this.setUpstreamDown(!["Waiting", "Idle"].includes(frame.value.kind));
-      if (frame.kind === "Offers") yield { kind: "Offers" };
+      if (frame.kind === "Offers") this.offers.announce();
       yield* this.announce();
       if (frame.kind === "Chain" || frame.kind === "Status" || frame.kind === "Offers") continue;
       // Such a frame may lie beyond a seal, and a direct tail would end at the seals anyway.

@@ -19,6 +19,9 @@ export class WebTransport implements Transport {
     } as const;
     const response = await fetch(address + CALL_PATH, options);
     if (response.status !== 200 || !response.body) throw new Error(`HTTP status ${response.status}`);
+    // A proxy's notice or a captive portal's page is no answer of the server's, and so no lie.
+    const type = response.headers.get("content-type");
+    if (type && !type.startsWith("application/octet-stream")) throw new Error(`an answer of the type ${type}`);
     const reader = response.body.getReader();
     for (let next = await reader.read(); !next.done; next = await reader.read()) yield next.value;
   }

@@ -6,6 +6,7 @@ mod gaps;
 pub mod join;
 mod losses;
 mod newest;
+mod offers;
 pub mod selection;
 mod spot_check;
 mod start;
@@ -27,6 +28,7 @@ use crate::read::open::{Opened, Opener};
 use crate::router::Way;
 use crate::session::delivery::Delivery;
 use crate::session::gaps::Gaps;
+use crate::session::offers::OfferWatch;
 use crate::session::spot_check::SpotChecks;
 use crate::session::start::Admission;
 use crate::state::heads::SignedHead;
@@ -68,6 +70,7 @@ pub struct Session {
     /// Since when nobody has been reading the tail.
     unread_since: Instant,
     spot_checks: SpotChecks,
+    offers: OfferWatch,
     /// Whether the tail's server last said that it cannot reach the authority.
     is_upstream_down: bool,
     /// What the application was last told of the authority.
@@ -86,6 +89,7 @@ impl Session {
         let (snapshot, now) = (Arc::new(snapshot), Instant::now());
         let mut session = Self {
             spot_checks: SpotChecks::new(&group, connection.way),
+            offers: OfferWatch::default(),
             is_upstream_down: false,
             is_reachable: true,
             is_outdated: false,
@@ -198,13 +202,17 @@ impl Session {
                     biased;
                     // Before the tail, which a home could keep ready for good.
                     checked = self.spot_checks.next(&self.group) => checked.map(|()| News::Checked),
+                    () = self.offers.changed(&self.group) => {
+                        self.delivery.tell(Event::Offers);
+                        continue;
+                    }
                     news = tail.next(&self.group) => news,
                 };
                 drop(reading);
                 match news {
                     Ok(News::Advanced(head, commits)) => self.advanced(head, commits),
                     Ok(News::Chain) => self.announce_tenures(u32::MAX),
-                    Ok(News::Offers) => self.delivery.tell(Event::Offers),
+                    Ok(News::Offers) => self.offers.announce(&self.group),
                     Ok(News::Status(status)) => self.set_upstream_down(status.is_down()),
                     // A former authority may keep a tail open and quiet for as long as it likes.
                     Ok(News::Checked) if self.is_tail_outdated() => self.ended(End::Renew)?,

@@ -26,6 +26,23 @@ fn a_groups_file_opens_at_any_size() {
 }
 
 #[test]
+fn a_command_that_learns_nothing_leaves_an_earlier_releases_files_as_they_are() {
+    let world = World::new();
+    let mut server = world.server("ember", 3);
+    let (ada, _) = world.guild(&server);
+    let files = [only_group(&ada).1, ada.profile.join("keys.json")];
+    let read = || files.each_ref().map(|file| fs::read_to_string(file).unwrap());
+    for (file, text) in files.iter().zip(read()) {
+        assert!(text.starts_with(r#"{"version":2,"#), "0.6.0 would misread it");
+        fs::write(file, text.replacen(":2,", ":1,", 1)).unwrap();
+    }
+    let before = read();
+    stop_all(&mut server, rustix::process::Signal::TERM);
+    ada.fails("--timeout 1s send Guild hello", Kind::Unreachable, "");
+    assert_eq!(read(), before);
+}
+
+#[test]
 fn a_damaged_file_stops_its_own_group_alone_and_can_be_forgotten() {
     let world = World::new();
     let server = world.server("ember", 3);

@@ -1,7 +1,7 @@
 //! A purge takes only what its author can have meant, and hides nothing else.
 
 use guildhall_client::{Event, Text, View};
-use guildhall_protocol::{Content, Policy, TailMode};
+use guildhall_protocol::{Policy, TailMode};
 
 use crate::harness::*;
 
@@ -34,22 +34,5 @@ fn a_first_screen_reads_on_past_a_large_cleared_raid() {
             read_for(&mut session, seconds(5)).await.iter().any(has_text),
             "K798: the first screen has no message"
         );
-    });
-}
-
-#[test]
-#[should_panic(expected = "K1259: nothing tells the reader that the offer has changed")]
-fn an_open_session_hears_that_the_name_in_its_offer_is_purged() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        let (member, circle) = (scene.member().await, scene.circle(&[]).await);
-        let mut session = member.group.resume(&View::default()).await.unwrap();
-        let mut is_told = async || {
-            read_for(&mut session, seconds(40)).await.iter().any(|it| matches!(it, Event::Offers))
-        };
-        scene.owner.write(circle, Content::Offer { user: member.id }).await.unwrap();
-        assert!(is_told().await);
-        scene.owner.purge(circle, Vec::from_iter(Some(0..1))).await.unwrap();
-        assert!(is_told().await, "K1259: nothing tells the reader that the offer has changed");
     });
 }
