@@ -1,6 +1,7 @@
 //! Answers to peers' requests.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -13,9 +14,9 @@ use crate::entry::count_through;
 use crate::gate::Standing;
 use crate::orders::Order;
 use crate::replica::Replica;
-use crate::timing::HEARTBEAT;
+use crate::timing::{HEARTBEAT, SLOW_SYNC};
 use crate::wal::Progress;
-use crate::wire::{Answer, Append, Letter, Purpose, Request, Unreadable, frame_prefix};
+use crate::wire::{Ack, Answer, Append, Letter, Purpose, Request, Unreadable, frame_prefix};
 use crate::{deltas, follower_commit, proposals, reads, votes};
 
 /// A replica with more entries than this left to apply would be a slow leader.
@@ -101,7 +102,7 @@ async fn answer(
             *rest = stream::iter([frame_prefix(manifest.len()).to_vec().into(), manifest]).boxed();
             Some(Answer::Manifest(mark))
         }
-        Request::Ping => Some(Answer::Done),
+        Request::Ping | Request::Probe(_) => Some(Answer::Done),
         Request::CallBack => replica.call(peer, Request::Ping, WAIT_LIMIT).await.ok(),
         Request::Watch => {
             let route =
@@ -165,7 +166,7 @@ async fn append(replica: &Replica, leader: usize, append: Append) -> Option<Answ
         && previous == replica.wal.progress().synced
         && count_through(committed) <= *replica.committed.borrow()
     {
-        return Some(Answer::Appended { would_lead: would_lead(replica) });
+        return Some(Answer::Appended(ack(replica)));
     }
     if ballot.term >= replica.wal.ballot().term {
         replica.state.lock().leased_at = Some(Instant::now());
@@ -184,7 +185,7 @@ async fn append(replica: &Replica, leader: usize, append: Append) -> Option<Answ
         leader_commit: committed.map(Into::into),
     };
     Some(match raft.append_entries(request).await.ok()? {
-        Ok(_) => Answer::Appended { would_lead: would_lead(replica) },
+        Ok(_) => Answer::Appended(ack(replica)),
         Err(AppendError::HigherVote(vote)) => Answer::Outvoted(vote.into()),
         Err(AppendError::Conflict { hint, .. }) => {
             if purpose == Purpose::Oldest {
@@ -196,15 +197,19 @@ async fn append(replica: &Replica, leader: usize, append: Append) -> Option<Answ
     })
 }
 
-fn would_lead(replica: &Replica) -> bool {
+fn ack(replica: &Replica) -> Ack {
     let committed = *replica.committed.borrow();
     let backlog = committed.saturating_sub(*replica.applied.borrow());
+    let longest_write_ms = replica.wal.longest_write(WAIT_LIMIT).as_millis() as u32;
     let state = replica.state.lock();
-    backlog < BACKLOG_ENTRIES_MAX
+    let can_lead = backlog < BACKLOG_ENTRIES_MAX
         && state.is_caught_up()
         && !state.has_resigned()
+        && state.checkpoint_error.is_none();
+    let would_lead = can_lead
+        && Duration::from_millis(longest_write_ms.into()) < SLOW_SYNC
         && !state.delays.is_late()
         // An idle log can rest only under its preferred leader, and adds nothing to its queues.
-        && (state.is_idle() || state.delays.lag() < HEARTBEAT)
-        && state.checkpoint_error.is_none()
+        && (state.is_idle() || state.delays.lag() < HEARTBEAT);
+    Ack { can_lead, would_lead, is_held_up: state.complaints.is_held_up, longest_write_ms }
 }

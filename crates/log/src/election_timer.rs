@@ -68,7 +68,7 @@ impl ElectionTimer {
             if self.should_campaign(&mut replica.state.lock()) {
                 votes::campaign(&replica, &raft).await;
             }
-            if let Some(preferred) = self.better_leader() {
+            if let Some(preferred) = self.fitter_leader().or_else(|| self.better_leader()) {
                 self.hand_over_after = now + CALL_LIMIT;
                 hand_over(&replica, &raft, preferred).await;
             }
@@ -130,6 +130,17 @@ impl ElectionTimer {
             state.campaign_after = now + state.delays.stretch(pause);
         }
         due
+    }
+
+    /// The follower that has shown this leader to be unfit, which then resigns.
+    fn fitter_leader(&self) -> Option<usize> {
+        let (state, log) = (&mut *self.replica.state.lock(), self.replica.config.number);
+        let successor = state.complaints.successor.take();
+        let successor =
+            successor.filter(|_| !state.is_handing_over && *self.replica.leads.borrow())?;
+        tracing::warn!(log, successor, "this replica holds commits up, and hands the lead on");
+        state.resigned_until = Some(Instant::now() + RESIGNED_FOR);
+        Some(successor)
     }
 
     /// The log's preferred leader, if this replica leads in its place and it can take over at once.

@@ -15,6 +15,7 @@
 //! | Driving the [`Machine`] | `applier`, `orders`, `refill` |
 //! | What these share, calls to peers, and resting | `replica` |
 //! | When to campaign, hand over, trim or refuse | `election_timer`, with the figures in `timing` |
+//! | A leader that holds commits up | `fitness` |
 //! | Longer waits under overload | `delays`, `rtt_probe` |
 //! | Agreed time | `time`, `clocks`, `pace`, `time_saver` |
 //! | Messages between replicas | `wire`, `answers`, `votes`, `echoes` |
@@ -30,6 +31,7 @@ mod deltas;
 mod echoes;
 mod election_timer;
 mod entry;
+mod fitness;
 mod follower_commit;
 mod gate;
 mod history;

@@ -18,8 +18,8 @@ use tokio::sync::{Notify, oneshot};
 use crate::entry::{CommandBatch, command_weight};
 use crate::lending::Lent;
 use crate::replica::{Replica, Route, Service};
-use crate::timing;
 use crate::wire::{Answer, Request};
+use crate::{fitness, timing};
 
 /// The largest command that a log accepts.
 pub const COMMAND_BYTES_MAX: usize = 4 << 20;
@@ -201,7 +201,11 @@ impl<Outcome> Proposals<Outcome> {
                 return commit_as_leader(replica, batch.clone()).await;
             }
             let request = Request::Propose(batch.clone());
-            let answer = replica.call(route.leader, request, CALL_LIMIT).await;
+            let answer = tokio::select! {
+                biased;
+                answer = replica.call(route.leader, request, CALL_LIMIT) => answer,
+                never = fitness::watch_proposal(replica, route, &batch) => never,
+            };
             matches!(answer, Ok(Answer::Done)).then_some(())
         };
         replica.while_serving(replica.through_leader(&submit).map(Some)).await;

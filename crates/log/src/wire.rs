@@ -77,6 +77,8 @@ pub enum Request {
     Watch,
     /// As its difference from a manifest that has these pieces.
     ManifestAfter(Vec<crate::deltas::Name>),
+    /// A `Ping` of some size.
+    Probe(Bytes),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -112,9 +114,7 @@ pub enum Answer {
         last: Option<Position>,
         granted: bool,
     },
-    Appended {
-        would_lead: bool,
-    },
+    Appended(Ack),
     Conflict {
         hints: Vec<Position>,
     },
@@ -125,6 +125,18 @@ pub enum Answer {
     Synced(Position),
     /// The replica no longer has the commands that were omitted.
     Lacking,
+}
+
+/// What a follower says of itself as it takes entries or a heartbeat.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Ack {
+    /// It would take the lead from a leader that is unfit.
+    pub can_lead: bool,
+    /// It would take it from any.
+    pub would_lead: bool,
+    /// See [`Complaints`](crate::fitness::Complaints).
+    pub is_held_up: bool,
+    pub longest_write_ms: u32,
 }
 
 impl Request {

@@ -19,6 +19,7 @@ use crate::traffic::{Connection, Progress};
 const WINDOW_CHUNKS: usize = 16;
 /// A larger request waits in its socket, so that its leaving is progress.
 const BACKLOG_BYTES_MIN: usize = 16 << 10;
+const PACKET_BYTES: usize = 1400;
 
 /// `None` is the response's clean end.
 type Chunk = Option<Bytes>;
@@ -45,6 +46,9 @@ impl Net for Process {
                     world.transmit(by, [&from, &to], call.body.len()).await;
                     world.travel(&from, &to).await;
                 }
+            }
+            if call.body.len() > PACKET_BYTES {
+                world.until(|links| !links.narrow.contains(&*to)).await;
             }
             let accepted = process.deliver(call, connection);
             world.until(|links| links.carries(&to, &from)).await;

@@ -37,6 +37,7 @@ pub(crate) struct WorldState {
 pub(crate) struct Links {
     cut: BTreeSet<(String, String)>,
     isolated: BTreeSet<String>,
+    pub narrow: BTreeSet<String>,
     pub paused: BTreeSet<String>,
 }
 
@@ -100,11 +101,17 @@ impl World {
         self.0.links.send_modify(|links| _ = links.isolated.insert(address.into()));
     }
 
+    /// Holds up each request to a node that fills more than one packet, as a wrong MTU does.
+    pub fn drop_large_requests(&self, address: &str) {
+        self.0.links.send_modify(|links| _ = links.narrow.insert(address.into()));
+    }
+
     /// Ends every cut and isolation. Paused nodes stay paused.
     pub fn heal(&self) {
         self.0.links.send_modify(|links| {
             links.cut.clear();
             links.isolated.clear();
+            links.narrow.clear();
         });
     }
 

@@ -19,11 +19,11 @@ use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{SnapshotData, Types};
-use crate::echoes;
 use crate::entry::{Entry, Position, count_through};
 use crate::replica::{CallError, Follower, Replica};
 use crate::timing::SHORT_CALL;
 use crate::wire::{Answer, Append, Purpose, Request};
+use crate::{echoes, fitness};
 
 /// So that new entries need not wait for the last request's round trip.
 const REQUESTS_IN_FLIGHT_MAX: usize = 3;
@@ -145,10 +145,10 @@ impl PeerClient {
                 let hint = Some(ConflictHint::new(hints.into_iter().map(Into::into).collect()));
                 Ok(Err(AppendError::Conflict { log_id, hint }))
             }
-            (Answer::Appended { would_lead }, _) => {
-                note(&|follower| follower.acknowledged(count_through(last), would_lead));
+            (Answer::Appended(ack), _) => {
+                note(&|follower| follower.acknowledged(count_through(last), ack.would_lead));
                 // Step 6 of the start rule. openraft would commit on the two followers' word alone.
-                let own_sync = replica.wal.until(|held| held.synced >= last);
+                let own_sync = fitness::until_synced(replica, last, *peer, ack);
                 timeout(WAIT_LIMIT, own_sync).await.map_err(|_| CallError::OwnDisk)?;
                 Ok(Ok(last.map(Into::into)))
             }

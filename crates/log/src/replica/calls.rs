@@ -195,9 +195,7 @@ impl Replica {
         let error = match self.open_letter(letter) {
             Ok(Answer::Refused) => CallError::Refused,
             // Raft is about to stop, and must not make a quorum of this first.
-            Ok(Answer::Vote { .. } | Answer::Appended { .. })
-                if self.wal.progress().is_superseded =>
-            {
+            Ok(Answer::Vote { .. } | Answer::Appended(_)) if self.wal.progress().is_superseded => {
                 CallError::OwnDisk
             }
             Ok(answer) => return Ok((answer, frames)),

@@ -127,6 +127,7 @@ impl Replica {
             resigned_until: None,
             refilling: false,
             stopped: false,
+            complaints: Default::default(),
             followers: Default::default(),
             leader_holds: None,
             starts: [0; 3],
@@ -217,7 +218,7 @@ impl Replica {
             state.leader_gone_at.take_if(|_| ballot.elected);
             (state.is_saving_ballot, state.is_handing_over) = (false, false);
             state.ballot_sync_time = began.elapsed().min(timing::DISK_STALL / 4);
-            state.followers = Default::default();
+            (state.followers, state.complaints) = Default::default();
             state.elections += u64::from(ballot.elected);
             // It has only heard of that term, and would make the better leader.
             if state.outrun != Some(ballot) {

@@ -8,6 +8,7 @@ use tokio::time::Instant;
 use super::{Follower, Raft};
 use crate::delays::Delays;
 use crate::entry::{Ballot, Position};
+use crate::fitness::Complaints;
 use crate::gate::{Gate, Stage};
 use crate::timing;
 use crate::verdict::Doubt;
@@ -44,6 +45,7 @@ pub struct State {
     pub resigned_until: Option<Instant>,
     pub refilling: bool,
     pub stopped: bool,
+    pub complaints: Complaints,
     pub followers: [Follower; 3],
     /// A term, and how many entries its leader has said that it holds.
     pub leader_holds: Option<(u64, u64)>,

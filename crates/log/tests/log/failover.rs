@@ -143,8 +143,8 @@ fn an_idle_log_rests_and_still_serves_at_once_and_replaces_a_lost_leader() {
 }
 
 #[test]
-fn a_slow_disk_causes_no_election() {
-    for (seed, slow) in (1..3).flat_map(|seed| [0..1, 1..2, 1..3, 0..3].map(|slow| (seed, slow))) {
+fn slow_followers_and_disks_that_are_all_slow_cause_no_election() {
+    for (seed, slow) in (1..3).flat_map(|seed| [1..2, 1..3, 0..3].map(|slow| (seed, slow))) {
         run(async {
             let cluster = Cluster::running(seed).await;
             cluster.set_checkpoint_every(5);

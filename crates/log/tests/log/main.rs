@@ -7,6 +7,7 @@ mod cluster;
 mod commit_model;
 mod disks;
 mod failover;
+mod fitness;
 mod follower_commits;
 mod full_links;
 mod histories;

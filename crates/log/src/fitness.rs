@@ -1,0 +1,81 @@
+//! Judges a leader by real proposals. One that answers heartbeats and holds commits up hands the lead on.
+//!
+//! | Fault | Who sees it | The proof that another would do better |
+//! |---|---|---|
+//! | Its disk is slow | The leader, whose commits wait for its own sync | That follower's writes are far quicker |
+//! | Proposals do not get through it | A follower, whose batch waits | As many bytes reach another peer at once |
+//!
+//! Each is a comparison, so a fault that all replicas share moves nothing.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::select_ok;
+use guildhall_flow::WAIT_LIMIT;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::entry::{CommandBatch, Position};
+use crate::replica::{Replica, Route};
+use crate::timing::{SLOW_SYNC, STALL};
+use crate::wire::{Ack, Request};
+
+/// The other must be this many times as quick.
+const QUICKER: u32 = 4;
+/// A slow sync counts once it recurs, or goes on, this long after the first.
+const RECURS_AFTER: Duration = Duration::from_millis(450);
+
+/// What is known against the leader of the present term.
+#[derive(Default)]
+pub struct Complaints {
+    /// In a follower: its proposal is held up, and it is not the cause.
+    pub is_held_up: bool,
+    /// In the leader: when its sync was first outpaced.
+    outpaced_at: Option<Instant>,
+    /// In the leader: the follower that should take over.
+    pub successor: Option<usize>,
+}
+
+/// Waits until this leader's own disk holds what `peer` has acknowledged.
+pub async fn until_synced(replica: &Replica, last: Option<Position>, peer: usize, ack: Ack) {
+    let patience = SLOW_SYNC.max(QUICKER * Duration::from_millis(ack.longest_write_ms.into()));
+    let mut is_outpaced = false;
+    loop {
+        if ack.can_lead && (is_outpaced || ack.is_held_up) {
+            replica.state.lock().complaints.successor = Some(peer);
+            replica.reconsider.notify_one();
+        }
+        if timeout(patience, replica.wal.until(|held| held.synced >= last)).await.is_ok() {
+            return;
+        }
+        let first = &mut replica.state.lock().complaints.outpaced_at;
+        first.take_if(|at| at.elapsed() > WAIT_LIMIT);
+        is_outpaced = first.get_or_insert_with(Instant::now).elapsed() >= RECURS_AFTER;
+    }
+}
+
+/// Runs beside a follower's call that proposes `batch`, and complains for as long as that is overdue.
+pub async fn watch_proposal(replica: &Replica, route: Route, batch: &CommandBatch) -> ! {
+    struct Complaint<'a>(&'a Replica);
+    impl Drop for Complaint<'_> {
+        fn drop(&mut self) {
+            self.0.state.lock().complaints.is_held_up = false;
+        }
+    }
+    let size = batch.commands.iter().map(|command| command.len()).sum();
+    loop {
+        let patience = replica.state.lock().delays.stretch(STALL);
+        sleep(patience).await;
+        let (limit, padding) = (patience / QUICKER, bytes::Bytes::from(vec![0; size]));
+        let probe = |peer| replica.call(peer, Request::Probe(padding.clone()), WAIT_LIMIT).boxed();
+        let others = replica.config.peers().filter(|peer| *peer != route.leader);
+        let probes = Vec::from_iter(others.map(probe));
+        if !probes.is_empty()
+            && replica.wal.longest_write(WAIT_LIMIT) < limit
+            && matches!(timeout(limit, select_ok(probes)).await, Ok(Ok(_)))
+        {
+            let _complaint = Complaint(replica);
+            replica.state.lock().complaints.is_held_up = true;
+            std::future::pending().await
+        }
+    }
+}

@@ -1,0 +1,21 @@
+# A leader is judged by real proposals
+
+**Problem.** Raft keeps a leader for as long as its heartbeats are answered. Two faults leave those alone and hold commits up.
+A leader that received no packet over 1,400 bytes kept the lead for the whole fault: 73 of 150 joins a second got in, with a median of 12 s.
+One whose syncs took 500 ms kept it for 4 to 5 s, until the replica's own comparison of disks had made four looks.
+
+| Option | Verdict |
+|---|---|
+| Give up the lead whenever a replica is `Unfit::Behind` | Not built. That state also follows any election or backlog, and it does not say that another would do better. |
+| Step down after two looks at the disks, and not four | Not built. Looks are a second apart, so it takes up to 2.25 s, and it misses the packets. |
+| The leader steps down when a follower says that its proposal is late | Not built. A follower that cannot send large packets would unseat each leader in turn. |
+| **The same, once the follower has sent as many bytes to another voter in a quarter of the time** | Chosen |
+| **The leader times its own sync against each follower's acknowledgement, which reports that follower's longest write** | Chosen |
+
+Both are comparisons, so a fault that all share moves nothing. The leader that is found out declines the lead for 30 s, so it cannot circle.
+A replica whose own writes took 250 ms is not handed a log back.
+
+**Results**, in simulated time (`log/tests/log/fitness.rs`): a write that meets a leader with no large packets takes under 1 s, and does not fail.
+A leader with syncs of 500 ms is replaced within 2 s, whichever replica proposes.
+
+**Wrong guess.** I expected the slow leader's own callers to be served throughout. Once it has handed over it must sync the new ballot, and turns them away meanwhile. They go to another replica.
