@@ -21,16 +21,14 @@ use crate::wire::{Ack, Request};
 
 /// The other must be this many times as quick.
 const QUICKER: u32 = 4;
-/// A slow sync counts once it recurs, or goes on, this long after the first.
-const RECURS_AFTER: Duration = Duration::from_millis(450);
 
 /// What is known against the leader of the present term.
 #[derive(Default)]
 pub struct Complaints {
     /// In a follower: its proposal is held up, and it is not the cause.
     pub is_held_up: bool,
-    /// In the leader: when its sync was first outpaced.
-    outpaced_at: Option<Instant>,
+    /// In the leader: when its sync was first outpaced, and how far its disk had come by then.
+    outpaced: Option<(Instant, Option<Position>)>,
     /// In the leader: the follower that should take over.
     pub successor: Option<usize>,
 }
@@ -47,9 +45,11 @@ pub async fn until_synced(replica: &Replica, last: Option<Position>, peer: usize
         if timeout(patience, replica.wal.until(|held| held.synced >= last)).await.is_ok() {
             return;
         }
-        let first = &mut replica.state.lock().complaints.outpaced_at;
-        first.take_if(|at| at.elapsed() > WAIT_LIMIT);
-        is_outpaced = first.get_or_insert_with(Instant::now).elapsed() >= RECURS_AFTER;
+        // It counts once another sync is slow too, or this one goes on.
+        let (synced, mut state) = (replica.wal.progress().synced, replica.state.lock());
+        state.complaints.outpaced.take_if(|(at, _)| at.elapsed() > WAIT_LIMIT);
+        let first = state.complaints.outpaced.get_or_insert((Instant::now(), synced));
+        is_outpaced = synced != first.1 || first.0.elapsed() + SLOW_SYNC >= STALL;
     }
 }
 

@@ -35,8 +35,8 @@ pub const HEAR_PEERS: Duration = ms(5000);
 pub const SHORT_CALL: Duration = ms(600);
 /// About what it takes to replace a dead leader. A sync that takes longer is worse than that.
 pub const SLOW_SYNC: Duration = ms(250);
-/// A proposal that has taken this long is held up. A failover would be over by then.
-pub const STALL: Duration = ms(600);
+/// A proposal or a sync that has taken this long is held up, and no mere hiccup.
+pub const STALL: Duration = ms(1000);
 /// A write that has taken this long counts as failed.
 pub const DISK_STALL: Duration = ms(5000);
 

@@ -87,8 +87,8 @@ fn a_replica_that_is_behind_does_not_elect_a_short_log() {
 fn a_leader_commits_only_what_its_own_disk_holds() {
     run(async {
         let cluster = Cluster::running(1).await;
-        cluster.node(0).set_disk_delay(ms(550), ms(550));
-        assert!(timeout(ms(540), cluster.propose(1, b"")).await.is_err());
+        cluster.node(0).set_disk_delay(ms(900), ms(900));
+        assert!(timeout(ms(800), cluster.propose(1, b"")).await.is_err());
         assert_eq!(cluster.status(1).last_index, cluster.status(1).applied_index + 1);
         cluster.check().await;
     });
