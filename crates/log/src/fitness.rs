@@ -22,17 +22,6 @@ use crate::wire::{Ack, Request};
 /// The other must be this many times as quick.
 const QUICKER: u32 = 4;
 
-/// What is known against the leader of the present term.
-#[derive(Default)]
-pub struct Complaints {
-    /// In a follower: its proposal is held up, and it is not the cause.
-    pub is_held_up: bool,
-    /// In the leader: when its sync was first outpaced, and how far its disk had come by then.
-    outpaced: Option<(Instant, Option<Position>)>,
-    /// In the leader: the follower that should take over.
-    pub successor: Option<usize>,
-}
-
 /// Waits until this leader's own disk holds what `peer` has acknowledged.
 pub async fn until_synced(replica: &Replica, last: Option<Position>, peer: usize, ack: Ack) {
     let patience = SLOW_SYNC.max(QUICKER * Duration::from_millis(ack.longest_write_ms.into()));

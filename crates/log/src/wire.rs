@@ -134,7 +134,7 @@ pub struct Ack {
     pub can_lead: bool,
     /// It would take it from any.
     pub would_lead: bool,
-    /// See [`Complaints`](crate::fitness::Complaints).
+    /// Its proposal is overdue, and it is not the cause.
     pub is_held_up: bool,
     pub longest_write_ms: u32,
 }

@@ -8,7 +8,6 @@ use tokio::time::Instant;
 use super::{Follower, Raft};
 use crate::delays::Delays;
 use crate::entry::{Ballot, Position};
-use crate::fitness::Complaints;
 use crate::gate::{Gate, Stage};
 use crate::timing;
 use crate::verdict::Doubt;
@@ -62,6 +61,17 @@ pub struct State {
     pub doubt: Option<(Doubt, Vec<usize>)>,
     /// What the operator has said yes to. It counts until this replica has caught up.
     pub settled: BTreeSet<Doubt>,
+}
+
+/// What is known against the leader of the present term: see `fitness`.
+#[derive(Default)]
+pub struct Complaints {
+    /// In a follower: its proposal is held up, and it is not the cause.
+    pub is_held_up: bool,
+    /// In the leader: when its sync was first outpaced, and how far its disk had come by then.
+    pub outpaced: Option<(Instant, Option<Position>)>,
+    /// In the leader: the follower that should take over.
+    pub successor: Option<usize>,
 }
 
 impl State {
