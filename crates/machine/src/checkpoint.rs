@@ -13,6 +13,7 @@ mod deposits;
 mod losses;
 mod names;
 mod orders;
+mod parts;
 mod retries;
 mod save;
 mod seconds;

@@ -81,7 +81,7 @@ pub use chain::{
 };
 pub use codec::{
     DecodeError, FORMAT_1, FORMAT_2, FORMAT_3, FORMAT_4, FORMAT_VERSION, Tag, Tagged, decode,
-    encode, hash,
+    encode, encode_into, hash,
 };
 pub use contact::Contact;
 pub use counts::Counts;

@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 use std::mem::take;
 use std::sync::Arc;
 
-use guildhall_protocol::{State, Time, encode};
+use guildhall_protocol::{State, Time};
 use guildhall_store::{Batch, Space, Store, StoreError};
 use imbl::OrdMap;
 
 use super::names::{self, Nameless};
+use super::parts::Parts;
 use super::table::{self, rows};
 use super::{
     ROOT, Root, deposits, losses, orders, retries, seconds, spaces_of_stream, spaces_of_tenure,
@@ -185,7 +186,7 @@ impl Saver<'_> {
 }
 
 /// Encodes a `StreamRows`.
-fn stream_changes(old: Option<&Arc<Stream>>, new: &Stream) -> Vec<u8> {
+fn stream_changes(old: Option<&Arc<Stream>>, new: &Stream) -> Parts {
     let empty = (State::default(), OrdMap::new());
     let (state, covered) = old.map_or((&empty.0, &empty.1), |old| (old.state(), old.covered()));
     let purged = diff(covered, new.covered()).filter_map(|(&start, old, new)| {
@@ -193,48 +194,48 @@ fn stream_changes(old: Option<&Arc<Stream>>, new: &Stream) -> Vec<u8> {
         (old != new).then_some((start, new))
     });
     let roster = new.state().roster.changes_from(&state.roster).into_iter();
-    encode(&(
-        Vec::from_iter(roster.map(|(user, member)| (user, member.map(Nameless)))),
-        new.state().bans.changes_from(&state.bans),
-        new.state().invites.changes_from(&state.invites),
-        Vec::from_iter(purged),
-        rows(old.map_or(&OrdMap::new(), |old| &old.warrants.entries), &new.warrants.entries),
-        rows(old.map_or(&OrdMap::new(), |old| &old.unread), &new.unread),
-        new.state().turns.changes_from(&state.turns),
-        rows(&state.names.former, &new.state().names.former),
-        rows(&state.names.awaited, &new.state().names.awaited),
-        rows(state.meters.rows(), new.state().meters.rows()),
-        rows(old.map_or(&OrdMap::new(), |old| &old.warrants.grounds), &new.warrants.grounds),
-    ))
+    Parts::of(&[
+        &Vec::from_iter(roster.map(|(user, member)| (user, member.map(Nameless)))),
+        &new.state().bans.changes_from(&state.bans),
+        &new.state().invites.changes_from(&state.invites),
+        &Vec::from_iter(purged),
+        &rows(old.map_or(&OrdMap::new(), |old| &old.warrants.entries), &new.warrants.entries),
+        &rows(old.map_or(&OrdMap::new(), |old| &old.unread), &new.unread),
+        &new.state().turns.changes_from(&state.turns),
+        &rows(&state.names.former, &new.state().names.former),
+        &rows(&state.names.awaited, &new.state().names.awaited),
+        &rows(state.meters.rows(), new.state().meters.rows()),
+        &rows(old.map_or(&OrdMap::new(), |old| &old.warrants.grounds), &new.warrants.grounds),
+    ])
 }
 
 /// Encodes a `TenureChanges`.
-fn tenure_changes(old: Option<&Arc<Group>>, new: &Group) -> Vec<u8> {
+fn tenure_changes(old: Option<&Arc<Group>>, new: &Group) -> Parts {
     let empty = (OrdMap::new(), Refusals::default());
     let (streams, refusals) =
         old.map_or((&empty.0, &empty.1), |old| (&old.streams, &old.tenure.refusals));
     let listed = diff(streams, &new.streams).filter(|(_, old, new)| old.is_some() != new.is_some());
-    encode(&(
-        Vec::from_iter(listed.map(|(id, _, new)| (id, new.map(drop)))),
-        rows(refusals.rows(), new.tenure.refusals.rows()),
-        rows(old.map_or(&OrdMap::new(), |old| &old.homes.rows), &new.homes.rows),
-    ))
+    Parts::of(&[
+        &Vec::from_iter(listed.map(|(id, _, new)| (id, new.map(drop)))),
+        &rows(refusals.rows(), new.tenure.refusals.rows()),
+        &rows(old.map_or(&OrdMap::new(), |old| &old.homes.rows), &new.homes.rows),
+    ])
 }
 
 /// Encodes a `RootChanges`.
-fn root_changes(old: Option<&View>, new: &View) -> Vec<u8> {
+fn root_changes(old: Option<&View>, new: &View) -> Parts {
     let empty = View::default();
     let old = old.unwrap_or(&empty);
     let tenures = diff(&old.groups, &new.groups).filter_map(|(id, old, new)| {
         let [old, new] = [old, new].map(|group| group.map(|group| group.tenure.arrival));
         (old != new).then_some((id, new))
     });
-    encode(&(
-        Vec::from_iter(tenures),
-        rows(&old.directory, &new.directory),
-        rows(&old.offers, &new.offers),
-        rows(old.accounts.handles(), new.accounts.handles()),
-        rows(old.vaults.rows(), new.vaults.rows()),
-        rows(&old.rulings, &new.rulings),
-    ))
+    Parts::of(&[
+        &Vec::from_iter(tenures),
+        &rows(&old.directory, &new.directory),
+        &rows(&old.offers, &new.offers),
+        &rows(old.accounts.handles(), new.accounts.handles()),
+        &rows(old.vaults.rows(), new.vaults.rows()),
+        &rows(&old.rulings, &new.rulings),
+    ])
 }

@@ -1,8 +1,8 @@
 //! State that can be large, stored so that a checkpoint writes only what changed.
 //!
 //! A table is one space of the store. Value 0 is a small header, which every save replaces.
-//! Value 1, the base, holds all rows as of some checkpoint, and each later value holds the rows that
-//! one checkpoint changed. When those outweigh the base, the next save writes a new base. So the
+//! The base follows, in [`Parts`]: all rows as of some checkpoint. Later values hold the rows that
+//! later checkpoints changed. When those outweigh the base, the next save writes a new base. So the
 //! bytes written, and the bytes read at a start, stay within a small multiple of what is needed.
 
 use std::collections::BTreeMap;
@@ -13,6 +13,7 @@ use imbl::OrdMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::parts::{PART_BYTES, Parts};
 use super::{STORED_ROW_BYTES, damaged, seconds};
 use crate::{diff, parallel};
 
@@ -31,39 +32,43 @@ pub fn rows<'a, K: Ord, V: PartialEq>(
 
 /// Adds a table's changes to `batch`. `old` is what the store holds, if that is to be built on.
 /// `changes` encodes the rows that differ from an earlier value, or all of them.
-pub fn save<T: Copy>(
+pub fn save<T: Copy, Changes: Into<Parts>>(
     (store, batch): (&dyn Store, &mut Batch),
     space: Space,
     header: &impl Serialize,
     old: Option<T>,
-    changes: impl Fn(Option<T>) -> Vec<u8>,
+    changes: impl Fn(Option<T>) -> Changes,
 ) {
-    let lengths = store.lengths(space, 0..u64::MAX);
-    let (index, value) = match (old.map(|old| changes(Some(old))), &lengths[..]) {
-        // Lists with no rows encode as zeros.
-        (Some(delta), [_, _, ..]) if delta.iter().all(|byte| *byte == 0) => (0, None),
-        (Some(delta), [_, base, deltas @ ..])
-            if weight(deltas) + delta.len() + VALUE_WEIGHT <= *base as usize =>
+    let lengths = store.lengths(space, 1..u64::MAX);
+    let base = lengths.iter().position(|length| (*length as usize) < PART_BYTES);
+    let (base, deltas) = lengths.split_at(base.map_or(lengths.len(), |last| last + 1));
+    let stored = |lengths: &[u32]| weight(lengths.iter().map(|length| *length as usize));
+    let (first, values) = match old.filter(|_| !base.is_empty()).map(|it| changes(Some(it)).into())
+    {
+        Some(delta) if !delta.has_rows() => (1, Vec::new()),
+        Some(Parts(delta))
+            if stored(deltas) + weight(delta.iter().map(Vec::len)) + VALUE_WEIGHT
+                <= stored(base) =>
         {
-            (lengths.len() as u64, Some(delta))
+            (1 + lengths.len() as u64, delta)
         }
         _ => {
             batch.removals.push(space);
-            (1, Some(changes(None)))
+            (1, changes(None).into().0)
         }
     };
-    let values = [(0, encode(header))].into_iter().chain(value.map(|value| (index, value)));
+    let values = [(0, encode(header))].into_iter().chain((first..).zip(values));
     let put = |(index, value): (u64, Vec<u8>)| {
         (Key { space, index }, Life::Changing, value.into_boxed_slice().into())
     };
     batch.puts.extend(values.map(put));
 }
 
-fn weight(lengths: &[u32]) -> usize {
-    lengths.iter().map(|length| *length as usize + VALUE_WEIGHT).sum()
+fn weight(lengths: impl Iterator<Item = usize>) -> usize {
+    lengths.map(|length| length + VALUE_WEIGHT).sum()
 }
 
-/// The header, and the base followed by each later change.
+/// The header, and the base's parts followed by each later change.
 pub fn load<Header: DeserializeOwned, Changes: DeserializeOwned + Send>(
     store: &dyn Store,
     space: Space,
@@ -91,4 +96,44 @@ pub fn in_map_order<V: Sync>(changes: &[Rows<PublicKey, V>]) -> Vec<(&PublicKey,
     parallel::sort_by_key(&mut rows, |(key, _)| hash(Tag::MapPath, key));
     let last = rows.chunk_by(|one, other| one.0 == other.0).filter_map(<[_]>::last);
     last.filter_map(|(key, value)| Some((key, value.as_ref()?))).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use bytes::Bytes;
+    use guildhall_host::SystemDisk;
+    use guildhall_store::PackStore;
+
+    use super::*;
+
+    type Map = OrdMap<u32, Bytes>;
+
+    #[test]
+    fn a_large_table_has_no_large_value_and_is_rewritten_once_its_changes_outweigh_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let store =
+            PackStore::open(Arc::new(SystemDisk), directory.path(), directory.path()).unwrap();
+        let (space, row) = ([1; 16], |byte| Bytes::from(vec![byte; 1 << 20]));
+        let put = |old: Option<&Map>, new: &Map| {
+            let (mut batch, empty) = (Batch::default(), Map::new());
+            let changes = |old: Option<&Map>| Parts::of(&[&rows(old.unwrap_or(&empty), new)]);
+            save((&store, &mut batch), space, &(), old, changes);
+            assert!(batch.puts.iter().all(|it| it.2.len() < PART_BYTES + (1 << 20)));
+            let is_rewritten = !batch.removals.is_empty();
+            store.commit(batch).unwrap();
+            let ((), changes) = load::<(), Rows<u32, Bytes>>(&store, space).unwrap();
+            assert!(Map::from_iter(fold(changes)) == *new);
+            is_rewritten
+        };
+        let mut map = Map::from_iter((0..14_u32).map(|key| (key, row(0))));
+        assert!(put(None, &map));
+        let rewrites = [1, 2, 3, 4].map(|round| {
+            let old = map.clone();
+            map.extend((0..6_u32).map(|key| (key, row(round))));
+            put(Some(&old), &map)
+        });
+        assert_eq!(rewrites, [false, false, true, false]);
+    }
 }
