@@ -30,7 +30,11 @@ export async function thinPrying({ root, keep, den, note }: Stage): Promise<void
   };
   const open = (user: SecretKey, streams: readonly string[]) => {
     const wants = streams.map((stream) => ({ stream, known: null, window: NEWEST }));
-    return signAsk(user, { group, via: mock.key.public }, { kind: "Open", joins: [], wants, tail: "Full", home: null });
+    return signAsk(
+      user,
+      { group, via: mock.key.public },
+      { kind: "Open", joins: [], wants, tail: "Full", home: null, channels: [] },
+    );
   };
 
   // The spy never follows a stream, so all that its trunk brings was started by a snapshot.

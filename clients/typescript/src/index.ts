@@ -1,3 +1,4 @@
+export { archiveChannel, createChannel, listChannels, renameChannel } from "./client/channels.js";
 export { Client, type Options, type Recovered } from "./client/client.js";
 export type { Diagnosis, SourceReport } from "./client/diagnose.js";
 export {
@@ -38,6 +39,7 @@ export { fromJson, type Stored, toJson } from "./json.js";
 export { type Failure, Lie } from "./lie.js";
 export type { Call, Lane, Server, Transport } from "./net/transport.js";
 export { WebTransport } from "./net/web.js";
+export { channelPolicy, isChannel } from "./rules/channels.js";
 export { hash } from "./rules/hashes.js";
 export { KeyError, Keyring } from "./rules/keyring.js";
 export { SecretKey } from "./rules/keys.js";
@@ -57,6 +59,7 @@ export type { Block, Offer, Problem, Quota, Refusal } from "./wire/frames.js";
 export type { Card, Charter, Hint } from "./wire/records.js";
 export type { MapName, TailMode, Window } from "./wire/requests.js";
 export type {
+  Channel,
   Hash,
   Invite,
   InviteTerms,

@@ -49,7 +49,16 @@ export class Stream {
     readonly id: Hash = randomHex(32),
     tenure = 0,
   ) {
-    const roots = { settings: hash.settings(EMPTY), roster: ZERO, members: 0n, bans: ZERO, invites: ZERO };
+    const roots = {
+      settings: hash.settings(EMPTY),
+      roster: ZERO,
+      members: 0n,
+      bans: ZERO,
+      invites: ZERO,
+      channels: ZERO,
+      citation: 0n,
+      extensions: ZERO,
+    };
     this.tips = [{ group, stream: id, tree: Tree.EMPTY, previous: ZERO, roots, messages: 0n, tenure, time: 0 }];
   }
 
@@ -148,6 +157,7 @@ export class Stream {
           ? { span: this.span(start, end), skips: new Uint8Array(), purges: named.map((at) => this.span(at, at + 1n)) }
           : null,
       warrants: this.warrants,
+      below_floor: null,
     };
   }
 }

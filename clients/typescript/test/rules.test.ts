@@ -232,7 +232,16 @@ inEachFormat(["histories", "upgrades"], async ({ group, records, streams }, same
   const chain = Chain.verify(group, read(list(ChainRecord), records));
   for (const { stream, slots, ids, state } of streams) {
     let settings = read(Settings, "00".repeat(7));
-    const roots = { settings: hash.settings(settings), roster: ZERO, members: 0n, bans: ZERO, invites: ZERO };
+    const roots = {
+      settings: hash.settings(settings),
+      roster: ZERO,
+      members: 0n,
+      bans: ZERO,
+      invites: ZERO,
+      channels: ZERO,
+      citation: 0n,
+      extensions: ZERO,
+    };
     const start = openTip(group, stream, {
       position: 0n,
       previous: ZERO,
@@ -281,7 +290,7 @@ test("evidence", () => {
 });
 
 test("a count of messages wraps at the top of its range", () => {
-  const [top, roots] = [2n ** 64n - 1n, { settings: ZERO, roster: ZERO, members: 0n, bans: ZERO, invites: ZERO }];
+  const [top, roots] = [2n ** 64n - 1n, read(Roots, "00".repeat(136))];
   const tip = openTip(ZERO, ZERO, {
     position: 0n,
     peaks: [],

@@ -6,9 +6,9 @@ use guildhall_machine::Group;
 use guildhall_machine::history::{Archive, Blanks, Reach, ReadError, Reader, Stream};
 use guildhall_protocol::limits::{OFFERS_MAX, OWN_SLOTS, SNAPSHOT_STREAMS_MAX};
 use guildhall_protocol::{
-    Addressed, Content, Due, Entry, Frame, Hash, Head, HeadProof, Invite, Listing, MapName, Offer,
-    Page, Positions, PublicKey, Refusal, Signed, Statement, StreamId, StreamSnapshot, Tag, Time,
-    Want, Window, hash,
+    Addressed, BelowFloor, Content, Due, Entry, Frame, Hash, Head, HeadProof, Invite, Listing,
+    MapName, Offer, Page, Policy, Positions, PublicKey, Refusal, Signed, Statement, StreamId,
+    StreamSnapshot, Tag, Time, Want, Window, hash,
 };
 
 /// One group at one moment, permissions included.
@@ -25,7 +25,9 @@ pub struct Grant {
     /// The group-wide stream, which may have a part of an heir's warrant.
     wide: Arc<Stream>,
     user: PublicKey,
+    /// 0 in a channel. See [`Self::floor`].
     floor: u64,
+    /// In a channel, that of the group-wide stream.
     joined: (Time, u64),
     due: Due,
 }
@@ -33,6 +35,11 @@ pub struct Grant {
 impl Cut {
     /// `None` alike for a stream that is absent and for one that `user` is not in.
     pub fn grant(&self, user: PublicKey, stream: StreamId) -> Option<Grant> {
+        if stream.is_channel() {
+            let (own, wide) = (self.group.streams.get(&stream)?, self.group.id().group.stream());
+            let due = Due::in_tail(self.group.id().group, stream);
+            return Some(Grant { stream: own.clone(), floor: 0, due, ..self.grant(user, wide)? });
+        }
         // The user's own list comes first, so that the time taken says nothing of the stream.
         let is_group_wide = stream == self.group.id().group.stream();
         if !is_group_wide && self.group.circles_of(&user).binary_search(&stream).is_err() {
@@ -58,6 +65,24 @@ impl Cut {
         circles.sort_by_key(|grant| grant.joined.0);
         let streams = grant(&self.group.id().group.stream()).into_iter().chain(circles);
         streams.take(SNAPSHOT_STREAMS_MAX).collect()
+    }
+
+    /// The same, and then those of `channels` that exist.
+    pub fn grants_with(&self, user: PublicKey, channels: &[StreamId]) -> Vec<Grant> {
+        let channels = channels.iter().filter_map(|channel| self.grant(user, *channel));
+        self.grants(user).into_iter().chain(channels).take(SNAPSHOT_STREAMS_MAX).collect()
+    }
+
+    /// What a home is told of all that `user` may see.
+    pub fn terms(&self, user: PublicKey) -> Vec<guildhall_trunk::Grant> {
+        let wide = self.group.group_wide().filter(|_| self.group.has_channels());
+        let channels = wide.and_then(|wide| {
+            let row = wide.state().roster.get(&user)?;
+            let (stream, joined) =
+                (guildhall_trunk::Grant::CHANNELS, row.joined.max(row.demoted.unwrap_or(0)));
+            Some(guildhall_trunk::Grant { stream, floor: row.joined, joined, size: wide.size() })
+        });
+        self.grants(user).iter().map(Grant::terms).chain(channels).collect()
     }
 
     /// A page of the offers that `user` can accept. It is all that they see of those circles.
@@ -136,7 +161,36 @@ impl Grant {
         self.stream.tip().roots().settings
     }
 
+    /// In a channel that shows a member only what follows their join: the index of that join.
+    pub fn hidden_before(&self) -> Option<u64> {
+        (self.stream().channel_policy() == Some(Policy::SinceJoin)).then_some(self.joined.1)
+    }
+
+    fn floor(&self, reader: &Reader<'_>) -> Result<u64, ReadError> {
+        self.hidden_before().map_or(Ok(self.floor), |joined| reader.first_citing(joined))
+    }
+
+    /// The proof of a channel's `floor`, unless its head is proof enough.
+    fn below_floor(
+        &self,
+        reader: &Reader<'_>,
+        floor: u64,
+    ) -> Result<Option<Box<BelowFloor>>, ReadError> {
+        if self.hidden_before().is_none() || !(1..self.stream.size()).contains(&floor) {
+            return Ok(None);
+        }
+        let (commit, roots) = (reader.inclusion(floor - 1)?, reader.opening(floor)?.roots);
+        Ok(Some(Box::new(BelowFloor { commit, roots })))
+    }
+
+    /// The stream's part of an answer, with no commits.
+    pub fn bare(&self, archive: &Archive) -> Result<StreamSnapshot, ReadError> {
+        let part = self.snapshot(archive, Reach::Bulk, None, false, 0)?;
+        Ok(StreamSnapshot { warrants: Vec::new(), ..part })
+    }
+
     /// The stream, to a reader who starts at `position`, if that is readable or just past the head.
+    /// It leaves [`Self::hidden_before`] to the caller.
     pub fn starting_at(&self, position: u64) -> Option<Arc<Stream>> {
         (self.floor..=self.stream.size()).contains(&position).then(|| self.stream.clone())
     }
@@ -152,10 +206,11 @@ impl Grant {
     ) -> Result<StreamSnapshot, ReadError> {
         let (stream, state) = (&self.stream, self.stream.state());
         let reader = Reader::new(stream, archive, reach);
+        let floor = self.floor(&reader)?;
         let known = want
             .and_then(|want| want.known)
-            .filter(|known| (self.floor..stream.size() - 1).contains(known));
-        let page = want.map(|want| reader.page(want.window, self.floor, page_bytes));
+            .filter(|known| (floor..stream.size() - 1).contains(known));
+        let page = want.map(|want| reader.page(want.window, floor, page_bytes));
         let page = page.transpose()?.flatten();
         let end = page.as_ref().map(|page| page.positions().end);
         let (header, roots) = (*stream.head(), *stream.tip().roots());
@@ -173,6 +228,7 @@ impl Grant {
                 .transpose()?,
             known: known.map(|known| reader.inclusion(known)).transpose()?,
             warrants: self.warrants(&reader, page.as_ref())?,
+            below_floor: self.below_floor(&reader, floor)?,
             page,
         })
     }
@@ -200,7 +256,7 @@ impl Grant {
         let reach = if want.window.skips() { Reach::Disk } else { Reach::Bulk };
         let reader = Reader::new(&self.stream, archive, reach);
         let (page, blanks) =
-            reader.page_with_blanks(want.window, self.floor, page_bytes, runs)?.unzip();
+            reader.page_with_blanks(want.window, self.floor(&reader)?, page_bytes, runs)?.unzip();
         let warrants = self.warrants(&reader, page.as_ref())?;
         Ok((StreamSnapshot { page, warrants, ..part }, blanks.unwrap_or_default()))
     }
@@ -260,6 +316,9 @@ impl Grant {
             MapName::Roster => wrap(state.roster.prove_from(from, rows), Listing::Roster),
             MapName::Bans => wrap(state.bans.prove_from(from, rows), Listing::Bans),
             MapName::Invites => wrap(state.invites.prove_from(from, rows), Listing::Invites),
+            MapName::Channels => {
+                wrap(state.channels.rows.prove_from(from, rows), Listing::Channels)
+            }
         };
         Frame::Listing {
             statement,

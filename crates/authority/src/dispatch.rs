@@ -282,7 +282,7 @@ impl LocalTenure {
         let local = self.clone();
         let answer = match ask.value.operation {
             Operation::Open(_) => self.open(ask, home, held).await,
-            Operation::Heads | Operation::Check(_) | Operation::Homes => {
+            Operation::Heads | Operation::Check { .. } | Operation::Homes => {
                 Box::pin(self.summary(ask, home)).await
             }
             Operation::HandOff { .. } => return Box::pin(handoff::order(self, ask, home)).await,

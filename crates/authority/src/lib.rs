@@ -48,7 +48,7 @@ mod upgrade_tests;
 mod vouches;
 mod witnesses;
 
-use access::{Cut, Grant};
+use access::Cut;
 pub use authority::Authority;
 use local_tenure::{ConfirmedCut, LocalTenure};
 pub use outcomes::Reopening;

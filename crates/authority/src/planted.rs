@@ -4,7 +4,8 @@ use guildhall_machine::planted::{Fault, has};
 use guildhall_protocol::PublicKey;
 use guildhall_replica::Answer;
 
-use crate::{Grant, LocalTenure};
+use crate::LocalTenure;
+use crate::access::Grant;
 
 pub(crate) async fn tear(
     local: &LocalTenure,

@@ -12,7 +12,7 @@ use guildhall_tail::{
 };
 use guildhall_trunk::{End, Ending};
 
-use crate::{Cut, Grant, LocalTenure};
+use crate::{Cut, LocalTenure};
 
 /// What a feed is given in one turn, since all of a replica's feeds wait for it. Turns come every
 /// 10 ms, so this is more than any stream commits.
@@ -71,7 +71,9 @@ impl LocalTenure {
         from: u64,
     ) -> Option<Arc<Batch>> {
         self.check_blocks(user).ok()?;
-        self.batch(cut, cut.grant(user, stream)?.starting_at(from)?, from, None).await
+        let grant = cut.grant(user, stream)?;
+        let batch = self.batch(cut, grant.starting_at(from)?, from, None).await?;
+        grant.hidden_before().is_none_or(|it| batch.first_citing(from, it) == from).then_some(batch)
     }
 
     /// See [`build`]. Also `None` if `from` is not before the head, or is too far behind it.
@@ -149,9 +151,8 @@ impl Publisher for LocalTenure {
     fn access(&self, user: PublicKey, home: Option<PublicKey>) -> Option<Access> {
         let cut = self.signing()?;
         let may_read = cut.check_relay(user, home).is_ok() && self.check_blocks(user).is_ok();
-        let grants = if may_read { cut.grants(user) } else { Vec::new() };
+        let grants = if may_read { cut.terms(user) } else { Vec::new() };
         let offers = if grants.is_empty() { None } else { cut.offers_digest(user) };
-        let grants = grants.iter().map(Grant::terms).collect();
         Some(Access { tenure: self.id.number, grants, offers })
     }
 

@@ -32,7 +32,8 @@ const STREAM_STATE_BYTES: usize = 16 << 10;
 /// of the streams that they name, which may be hidden from the user.
 fn may_be_large(cut: &Cut, (ask, relay): (&Ask, Option<PublicKey>), joins: usize) -> bool {
     let circles = cut.check_asker(ask, relay).map_or(0, |()| cut.group.circles_of(&ask.user).len());
-    (1 + circles + joins) * STREAM_STATE_BYTES + PAGE_PART_BYTES >= SNAPSHOT_PART_BYTES
+    (1 + circles + ask.operation.channels().len() + joins) * STREAM_STATE_BYTES + PAGE_PART_BYTES
+        >= SNAPSHOT_PART_BYTES
 }
 
 fn parts(
@@ -91,7 +92,7 @@ impl LocalTenure {
         let recent = self.recent().await?;
         self.check_ask(&recent, &ask, claim.digest, authentic).await?;
 
-        let tail = open.tail.filter(|_| relay.is_none());
+        let tail = open.modes().filter(|_| relay.is_none());
         if tail.is_some() {
             admission.check(&[Load::Tails(user)])?;
         }
@@ -108,7 +109,7 @@ impl LocalTenure {
         self.check_reader(&cut, &ask.value)?;
         cut.check_asker(&ask.value, relay).map_err(|refusal| cut.refuse(claim.digest, refusal))?;
 
-        let grants = cut.grants(user);
+        let grants = cut.grants_with(user, &ask.value.operation.channels());
         #[cfg(feature = "planted")]
         let grants = crate::planted::tear(&self, user, grants).await?;
 
@@ -170,14 +171,14 @@ impl LocalTenure {
             trunks.start_early(trunk, tenure, user, heads, open.tail != Some(TailMode::Full));
             return Ok(snapshot);
         }
-        let Some(mode) = tail else { return Ok(snapshot) };
+        let Some(modes) = tail else { return Ok(snapshot) };
         let ticket = match admission.admit_tail(user, heads.len()) {
             // The joiner resumes, as after any tail that ends.
             Err(_) if has_joined => return Ok(snapshot),
             ticket => ticket?,
         };
         let (reader, next_hub) = ((user, self.id.number), self.next_hub.clone());
-        let tail = Tail::frames(move || self.hub(), next_hub, reader, heads, mode);
+        let tail = Tail::frames(move || self.hub(), next_hub, reader, heads, modes);
         Ok(snapshot.chain(ticket.keep_with(tail)).boxed())
     }
 
@@ -199,8 +200,9 @@ impl LocalTenure {
             );
             return Err(cut.verdict(claim.digest, Verdict::Homes { homes, last }));
         }
-        let heads = Vec::from_iter(cut.grants(user).iter().map(Grant::head));
-        let statement = match ask.value.operation == Operation::check(&heads) {
+        let grants = cut.grants_with(user, &ask.value.operation.channels());
+        let heads = Vec::from_iter(grants.iter().map(Grant::head));
+        let statement = match ask.value.operation.holds(&heads) {
             true => cut.sign(Some(claim.digest), Vec::new(), vec![Verdict::Current]),
             false => cut.sign(Some(claim.digest), heads, Vec::new()),
         };
@@ -233,8 +235,17 @@ impl LocalTenure {
             let grant = grant.and_then(|()| cut.grant(user, stream).ok_or(Refusal::NoAccess));
             grant.map_err(|refusal| cut.refuse(claim.digest, refusal))
         };
-        let sign = |grant: &Grant, pages| {
-            cut.sign(Some(claim.digest), vec![grant.head()], Vec::from_iter::<Option<_>>(pages))
+        // A channel's part is followed by that of the group-wide stream, which shows the reader's place.
+        let snapshot = |own: &Grant, part, held, blanks: &Blanks| {
+            let basis =
+                own.stream().is_channel().then(|| grant(self.id.group.stream())).transpose()?;
+            let (archive, mut parts) = (&self.shard().state.archive, vec![part]);
+            parts.extend(basis.as_ref().map(|it| it.bare(archive)).transpose()?);
+            let grants = || [own].into_iter().chain(&basis);
+            let (heads, pages) = (grants().map(Grant::head).collect(), Verdict::on_pages(&parts));
+            let statement = cut.sign(Some(claim.digest), heads, Vec::from_iter(pages));
+            let settings = Vec::from_iter(grants().map(Grant::settings_digest));
+            Answer::Ok(frame(statement, (parts, &settings), held, blanks))
         };
         // With no room, each reader has one short page at a time. To refuse them all would let a
         // few who do not read keep the rest from history.
@@ -253,18 +264,17 @@ impl LocalTenure {
                     page_bytes,
                     runs.map_or(&[], HeldStream::whole_runs),
                 )?;
-                let statement = sign(&grant, Verdict::on_pages(std::slice::from_ref(&part)));
-                frame(statement, (vec![part], &[grant.settings_digest()]), held.as_ref(), &blanks)
+                snapshot(&grant, part, held.as_ref(), &blanks)?
             }
             Operation::Members { want, ref users } => {
                 let (grant, archive) = (grant(want.stream)?, &self.shard().state.archive);
-                let streams = vec![grant.members(archive, (want, users), page_bytes)?];
-                let statement = sign(&grant, Verdict::on_pages(&streams));
-                Frame::Snapshot { statement, streams }.to_bytes()
+                let part = grant.members(archive, (want, users), page_bytes)?;
+                snapshot(&grant, part, None, &Blanks::new())?
             }
             Operation::List { stream, map, from, rows } => {
                 let (grant, rows) = (grant(stream)?, rows.clamp(1, LISTING_ROWS_MAX));
-                grant.listing(sign(&grant, None), map, from, rows).to_bytes()
+                let statement = cut.sign(Some(claim.digest), vec![grant.head()], Vec::new());
+                grant.listing(statement, map, from, rows).to_bytes()
             }
             Operation::Offers { after } => {
                 grant(self.id.group.stream())?;

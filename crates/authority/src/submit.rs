@@ -215,7 +215,8 @@ impl LocalTenure {
             };
             if cut.grant(entry.author, *stream).is_some() {
                 let stream = cut.group.streams[stream].clone();
-                let role = stream.state().roster.get(&entry.author).map(|member| member.role);
+                let ranking = cut.group.basis_of(stream.tip().stream()).unwrap_or(stream.clone());
+                let role = ranking.state().roster.get(&entry.author).map(|member| member.role);
                 let is_purge = matches!(entry.content, Content::Purge { .. });
                 if is_purge && index >= stream.size() {
                     // A purge goes only by the slot's age, and whatever comes there meanwhile is new.

@@ -244,7 +244,7 @@ fn after_refusal(refusal: Refusal) -> &'static str {
         BadSignature => "check the key that signed it",
         WrongHome => "change your home in this group, or connect directly",
         StaleChain => "check who governs the group, and try again",
-        ReadOnly | NoCircles => "ask a moderator",
+        ReadOnly | NoCircles | Archived => "ask a moderator",
         SlowMode(_) | InviteBusy(_) => "try again then",
         Guarded => "ask the owner, or purge less",
         InvitePaused => "try again later, or ask a moderator",

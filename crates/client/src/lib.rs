@@ -28,6 +28,7 @@ mod ask;
 mod asked;
 mod attempt;
 mod authors;
+mod channels;
 mod client;
 mod connection;
 mod corroboration;

@@ -10,7 +10,7 @@ use guildhall_protocol::limits::STATUS_PERIOD;
 use guildhall_protocol::verify::{
     Commit, Follower, Lie, SignedFrame, VerifiedSnapshot, VerifiedStream, Verifier,
 };
-use guildhall_protocol::{Frame, Head, Statement, Status, StreamId, TailMode};
+use guildhall_protocol::{Frame, Head, Modes, Statement, Status, StreamId};
 
 use crate::connection::{Connection, Received};
 use crate::router::Way;
@@ -66,11 +66,12 @@ impl Tail {
     pub fn new(
         connection: Connection,
         snapshot: &VerifiedSnapshot,
-        mode: TailMode,
+        modes: &Modes,
         breaks: u64,
     ) -> Self {
-        let follower =
-            |stream: &VerifiedStream| (stream.id(), Box::new(Follower::new(stream, mode)));
+        let follower = |stream: &VerifiedStream| {
+            (stream.id(), Box::new(Follower::new(stream, modes.of(stream.id()))))
+        };
         let streams = snapshot.streams().iter().map(follower).collect();
         let (removals, signed, after) = Default::default();
         Self { connection, streams, removals, signed, after, breaks }

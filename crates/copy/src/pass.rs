@@ -71,11 +71,19 @@ impl Pass {
         self.left.is_empty()
     }
 
+    /// A receiver can judge a channel's commits only once it has those that they cite.
+    fn take_next(&mut self) -> Option<(u64, StreamId, u64)> {
+        let wide = self.group.id().group.stream();
+        let is_cited = self.left.last()?.1.is_channel();
+        let first = is_cited.then(|| self.left.iter().copied().find(|it| it.1 == wide)).flatten();
+        first.and_then(|it| self.left.take(&it)).or_else(|| self.left.pop_last())
+    }
+
     /// The next request's runs, each of another stream, and the pass after them.
     pub fn next(&self, archive: &Archive, reach: Reach) -> Result<(Vec<Part>, Self), ReadError> {
         let (mut rest, mut parts, mut bytes) = (self.clone(), Vec::new(), 0);
         while bytes < CHUNK_BYTES
-            && let Some((count, id, end)) = rest.left.pop_last()
+            && let Some((count, id, end)) = rest.take_next()
         {
             let stream = &self.group.streams[&id];
             let later = self.read_from.as_ref().and_then(|later| later.streams.get(&id));

@@ -292,11 +292,20 @@ impl Account {
         Ok(group)
     }
 
-    /// The current, verified state of `place`.
+    /// The current, verified state of `place`, which has members of its own.
     pub async fn visit(&mut self, place: &Place) -> Outcome<Visit> {
+        let visit = Some(self.visit_any(place).await?).filter(|it| it.channel.is_none());
+        visit.ok_or_else(|| {
+            Failure::usage("a channel has the group's members, roles and invites")
+                .next("name GROUP")
+        })
+    }
+
+    /// The same for any place, a channel too.
+    pub async fn visit_any(&mut self, place: &Place) -> Outcome<Visit> {
         let mut visit = self.visit_named(&place.group).await?;
-        if let Some(circle) = &place.circle {
-            visit.stream = visit.find_circle(circle)?;
+        if let Some(wanted) = &place.circle {
+            visit.enter(wanted).await?;
         }
         Ok(visit)
     }
@@ -321,7 +330,7 @@ impl Account {
         self.opened.last_mut().into_iter().for_each(|it| it.is_located = true);
         self.saw(&snapshot);
         self.deposit_if_due().await;
-        Ok(Visit { group, snapshot, stream: id.stream() })
+        Ok(Visit { group, snapshot, stream: id.stream(), channel: None })
     }
 
     pub fn last_opened(&self) -> Option<Group> {

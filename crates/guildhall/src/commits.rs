@@ -1,7 +1,9 @@
 //! How a verified commit is shown: as JSON for programs, and as a line for people.
 
 use guildhall_protocol::verify::Commit;
-use guildhall_protocol::{Class, Content, Policy, Profile, PublicKey, Role, Rule, Setting, Slot};
+use guildhall_protocol::{
+    ChannelChange, Class, Content, Policy, Profile, PublicKey, Role, Rule, Setting, Slot,
+};
 use serde_json::{Value, json};
 
 use crate::names::short;
@@ -125,6 +127,18 @@ pub fn content_json(content: &Content) -> (&'static str, Value) {
             "certify",
             json!({ "user": user, "number": certificate.number, "key": certificate.key }),
         ),
+        Content::Channel(ChannelChange::Create { name, history }) => {
+            ("create_channel", json!({ "name": name, "history": policy_name(*history) }))
+        }
+        Content::Channel(ChannelChange::Rename { channel, name }) => {
+            ("rename_channel", json!({ "channel": channel, "name": name }))
+        }
+        Content::Channel(ChannelChange::Archive { channel, is_archived }) => {
+            ("archive_channel", json!({ "channel": channel, "archived": is_archived }))
+        }
+        Content::BeginChannel(history) => {
+            ("begin_channel", json!({ "history": policy_name(*history) }))
+        }
         Content::Upgrade => ("upgrade", json!({})),
         Content::Offer { user } => about("offer", user),
         Content::Accept => ("accept", json!({})),
@@ -244,6 +258,17 @@ impl Names {
                 0 => format!("noted the recovery key of {}", self.of(user)),
                 _ => format!("noted that {} has replaced their key", self.of(user)),
             },
+            Content::Channel(ChannelChange::Create { name, .. }) => {
+                format!("created the channel {}", quoted(name))
+            }
+            Content::Channel(ChannelChange::Rename { channel, name }) => {
+                format!("renamed the channel {} to {}", short(channel), quoted(name))
+            }
+            Content::Channel(ChannelChange::Archive { channel, is_archived }) => {
+                let done = if *is_archived { "archived" } else { "reopened" };
+                format!("{done} the channel {}", short(channel))
+            }
+            Content::BeginChannel(_) => "began the channel".into(),
             Content::Upgrade => "moved the stream to a newer format".into(),
             Content::Home { home, .. } => {
                 format!("noted the addresses of the home {}", short(home))

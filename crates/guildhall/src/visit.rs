@@ -6,13 +6,15 @@ use std::str::FromStr;
 use guildhall_client::Group;
 use guildhall_protocol::limits::LISTING_ROWS_MAX;
 use guildhall_protocol::verify::{Rows, VerifiedSnapshot, VerifiedStream};
-use guildhall_protocol::{Entry, MapName, Profile, PublicKey, StreamId, Time};
+use guildhall_protocol::{
+    Channel, Entry, Hash, MapName, Profile, PublicKey, StreamId, Time, Window,
+};
 
 use crate::failure::{Failure, Outcome};
 use crate::names::{Search, short};
 use crate::output::{Output, quoted};
 
-/// `GROUP` for the group-wide stream, or `GROUP/CIRCLE`.
+/// `GROUP` for the group-wide stream, `GROUP/CHANNEL` or `GROUP/CIRCLE`.
 #[derive(Clone)]
 pub struct Place {
     pub group: String,
@@ -33,6 +35,13 @@ pub struct Visit {
     pub group: Group,
     pub snapshot: VerifiedSnapshot,
     pub stream: StreamId,
+    /// Its row and its state, if it is a channel.
+    pub channel: Option<(Channel, VerifiedStream)>,
+}
+
+/// The streams of `snapshot` that have members of their own, the group-wide one first.
+pub fn own_streams(snapshot: &VerifiedSnapshot) -> impl Iterator<Item = &VerifiedStream> + Clone {
+    snapshot.streams().iter().filter(|stream| !stream.id().is_channel())
 }
 
 /// The row of a map that an argument means.
@@ -68,17 +77,44 @@ pub async fn confirm_name(wanted: &str, group: &Group) -> Outcome {
 impl Visit {
     /// The stream's state.
     pub fn state(&self) -> &VerifiedStream {
-        self.snapshot.stream(self.stream).expect("the stream was found in this snapshot")
+        let channel = self.channel.as_ref().map(|(_, state)| state);
+        channel
+            .or(self.snapshot.stream(self.stream))
+            .expect("the stream was found in this snapshot")
     }
 
     /// The user's circles.
-    pub fn circles(&self) -> &[VerifiedStream] {
-        &self.snapshot.streams()[1..]
+    pub fn circles(&self) -> impl Iterator<Item = &VerifiedStream> {
+        own_streams(&self.snapshot).skip(1)
+    }
+
+    /// The group's channels. It asks only if there are any.
+    pub async fn channels(&self) -> Outcome<Vec<(StreamId, Channel)>> {
+        match self.snapshot.streams()[0].tip().roots().channels {
+            Hash::ZERO => Ok(Vec::new()),
+            _ => Ok(self.group.channels().await?),
+        }
+    }
+
+    /// Turns to the one channel or circle that `wanted` names.
+    pub async fn enter(&mut self, wanted: &str) -> Outcome {
+        let channels = self.channels().await?;
+        if channels.is_empty() {
+            return self.find_circle(wanted).map(|circle| self.stream = circle);
+        }
+        let mut search = Search::new("channel or circle", wanted);
+        self.circles().for_each(|circle| search.offer(circle.id(), &circle.settings().name));
+        channels.iter().for_each(|(id, row)| search.offer(*id, &row.name));
+        self.stream = search.finish("channel list GROUP` or `guildhall circle list GROUP")?;
+        if let Some((id, row)) = channels.into_iter().find(|(id, _)| *id == self.stream) {
+            self.channel = Some((row, self.group.read(id, Window::NONE).await?.stream));
+        }
+        Ok(())
     }
 
     pub fn find_circle(&self, wanted: &str) -> Outcome<StreamId> {
         let mut search = Search::new("circle", wanted);
-        self.circles().iter().for_each(|circle| search.offer(circle.id(), &circle.settings().name));
+        self.circles().for_each(|circle| search.offer(circle.id(), &circle.settings().name));
         search.finish("circle list GROUP")
     }
 
@@ -147,6 +183,7 @@ impl Visit {
                 }
                 Rows::Bans(rows) => rows.iter().for_each(|(key, _)| search.offer(*key, "")),
                 Rows::Invites(rows) => rows.iter().for_each(|(key, _)| search.offer(*key, "")),
+                Rows::Channels(_) => {}
             }
         }
         Ok(())

@@ -302,7 +302,7 @@ impl Home {
                 let answer = answer.or(Err(Problem::Unavailable))?;
                 let upstreams = self.upstreams.clone();
                 // The snapshot is this tenure's grant of each stream, from its head on.
-                let Some((mode, heads)) = open.tail.zip(heads) else { return Ok(one(answer)) };
+                let Some((modes, heads)) = open.modes().zip(heads) else { return Ok(one(answer)) };
                 let ticket = match admission.admit_tail(user, heads.len()) {
                     // The joiner resumes, as after any tail that ends.
                     Err(_) if is_join => return Ok(one(answer)),
@@ -313,12 +313,12 @@ impl Home {
                     None,
                     (user, id.number),
                     heads,
-                    mode,
+                    modes,
                 );
                 let tail = self.clone().unless_branch_is_left((id.group, record), tail);
                 Ok(one(answer).chain(ticket.keep_with(tail)).boxed())
             }
-            Operation::Heads | Operation::Check(_) | Operation::Homes => {
+            Operation::Heads | Operation::Check { .. } | Operation::Homes => {
                 pass(Class::Live(user)).await.map(respond)
             }
             Operation::HandOff { .. } => pass(Class::Control).await.map(respond),

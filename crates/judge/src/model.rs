@@ -1,11 +1,15 @@
 //! One stream over a whole run: its states, who could read what, and what was known when.
 
+mod channels;
+
 use std::ops::Range;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::fold::{Breach, State};
-use crate::record::{Digest, Fact, Micros, Names, Slot, StartingStream, UserNumber, Values, Write};
+use crate::record::{
+    Digest, Fact, Key, Micros, Names, Role, Slot, StartingStream, UserNumber, Values, Write,
+};
 
 /// An emptied circle keeps its messages for so long.
 const EMPTY_S: u32 = 300;
@@ -17,6 +21,9 @@ pub struct Stay {
     pub floor: u64,
     /// The position of the commit that ended it.
     pub removed: Option<u64>,
+    /// It is a stay in the group, as a channel sees it: from the head at the join, to the first commit
+    /// after the removal.
+    pub is_borrowed: bool,
 }
 
 impl Stay {
@@ -27,8 +34,12 @@ impl Stay {
 
     /// Whether `positions` lie between its floor and its removal.
     pub fn covers(&self, positions: &Range<u64>) -> bool {
-        self.floor <= positions.start
-            && self.removed.is_none_or(|removed| positions.end <= removed + 1)
+        self.floor <= positions.start && self.end().is_none_or(|end| positions.end <= end)
+    }
+
+    /// The first position that its member may not read.
+    pub fn end(&self) -> Option<u64> {
+        self.removed.map(|removed| removed + u64::from(!self.is_borrowed))
     }
 }
 
@@ -127,6 +138,10 @@ pub struct StreamModel<'a> {
     purges: Purges,
     saved: Knowledge,
     prefixes: Vec<Prefix>,
+    /// Of a channel: its id and whether its history is full, and where its citation moved.
+    channel: Option<(Key, bool)>,
+    citations: Vec<(u64, u64)>,
+    rights: channels::Rights,
 }
 
 impl<'a> StreamModel<'a> {
@@ -161,6 +176,9 @@ impl<'a> StreamModel<'a> {
             purges,
             saved,
             prefixes,
+            channel: None,
+            citations: starting.citations.clone(),
+            rights: Default::default(),
         };
         model.fold(names);
         model
@@ -170,6 +188,7 @@ impl<'a> StreamModel<'a> {
         let (starting, mut state) = (self.starting, State::new(names));
         for (position, time, fact) in starting.changes() {
             state.apply(position, time, &fact);
+            self.note_channels(&state, position, &fact);
             self.note_rows(names, &mut state, position);
         }
         self.values.push((starting.length.saturating_sub(1), state.values()));
@@ -179,6 +198,7 @@ impl<'a> StreamModel<'a> {
                 state.breaches.push((position, Breach::RepeatedEntry));
             }
             state.moderate(position, slot);
+            self.citations.extend(slot.cited.map(|cited| (position, cited)));
             match slot.fact {
                 Fact::Close(user) if state.has_only(user) => self.closings.push((user, position)),
                 Fact::Remove(user) | Fact::Ban(user)
@@ -190,6 +210,7 @@ impl<'a> StreamModel<'a> {
             }
             let is_spent = position > 0
                 && state.is_empty()
+                && !self.is_channel()
                 && state.settings.closed.is_none_or(|(_, at)| at + EMPTY_S < slot.time);
             self.spent_at = self.spent_at.or(is_spent.then_some(position));
             match slot.fact {
@@ -204,6 +225,7 @@ impl<'a> StreamModel<'a> {
                 }
                 _ => {
                     state.apply(position, slot.time, &slot.fact);
+                    self.note_channels(&state, position, &slot.fact);
                     self.note_rows(names, &mut state, position);
                     self.values.push((position, state.values()));
                 }
@@ -219,13 +241,21 @@ impl<'a> StreamModel<'a> {
                 stay.into_iter().for_each(|stay| _ = stay.removed.get_or_insert(position));
                 continue;
             };
+            if row.role > Role::Member || self.rights.roles.contains_key(&user) {
+                self.rights.roles.entry(user).or_default().push((position, row.role));
+            }
             let Membership { stays, rows } = self.members.entry(user).or_default();
             // Most users have one of each, and there may be a million of them.
             rows.reserve_exact(1);
             rows.push((position, row.digest(&names.key(user))));
             if stays.last().is_none_or(|stay| stay.removed.is_some()) {
                 stays.reserve_exact(1);
-                stays.push(Stay { joined: row.joined, floor: row.floor, removed: None });
+                stays.push(Stay {
+                    joined: row.joined,
+                    floor: row.floor,
+                    removed: None,
+                    is_borrowed: false,
+                });
             }
         }
     }
@@ -302,6 +332,12 @@ impl<'a> StreamModel<'a> {
     /// The user's stay, if they were a member after the commit at `position`.
     pub fn stay_at(&self, user: UserNumber, position: u64) -> Option<Stay> {
         self.stays(user).iter().find(|stay| stay.holds_at(position)).copied()
+    }
+
+    /// The same for an answer that starts at `start`. In a channel several stays can share a head.
+    pub fn stay_from(&self, user: UserNumber, position: u64, start: u64) -> Option<Stay> {
+        let mut stays = self.stays(user).iter().filter(|stay| stay.holds_at(position));
+        stays.rfind(|stay| stay.floor <= start).copied().or_else(|| self.stay_at(user, position))
     }
 
     /// Everyone who was ever a member.

@@ -2,7 +2,8 @@
 
 use guildhall_protocol::verify::{Commit, Receipt, VerifiedStream};
 use guildhall_protocol::{
-    self as protocol, Content, Cover, Entry, Member, Policy, PublicKey, Rule, TailMode,
+    self as protocol, ChannelChange, Content, Cover, Entry, GroupId, Member, Policy, PublicKey,
+    RootChange, Rule, StreamId, TailMode,
 };
 
 use crate::fold::{self, Row};
@@ -77,8 +78,8 @@ fn set(users: &mut impl Numbering, setting: &protocol::Setting, cover: Option<Co
 }
 
 /// What an entry does. Only a message can be withheld, so a missing entry was one.
-pub fn fact(users: &mut impl Numbering, entry: Option<&Entry>) -> Fact {
-    let fact = content_fact(users, entry);
+pub fn fact(users: &mut impl Numbering, stream: StreamId, entry: Option<&Entry>) -> Fact {
+    let fact = content_fact(users, stream, entry);
     match entry.filter(|it| it.admits().is_some()).and_then(|it| keys(it.keys())) {
         Some(keys) => Fact::Keyed((keys, fact).into()),
         None => fact,
@@ -89,8 +90,10 @@ fn keys(keys: protocol::Keys) -> Option<Keys> {
     Some((keys.recovery?.0, keys.number))
 }
 
-fn content_fact(users: &mut impl Numbering, entry: Option<&Entry>) -> Fact {
-    let Some(Entry { author, content, version, annex, .. }) = entry else { return Fact::Message };
+fn content_fact(users: &mut impl Numbering, stream: StreamId, entry: Option<&Entry>) -> Fact {
+    let Some(entry @ Entry { author, content, version, annex, .. }) = entry else {
+        return Fact::Message;
+    };
     let [first, last] = [annex.covers.first(), annex.covers.last()].map(|it| it.copied().flatten());
     match content {
         Content::Message { .. } => Fact::Message,
@@ -163,6 +166,21 @@ fn content_fact(users: &mut impl Numbering, entry: Option<&Entry>) -> Fact {
             let fact = if keeps_home { Fact::CertifyAtHome } else { Fact::Certify };
             fact(users.number(user), (recovery.0, certificate.number).into())
         }
+        Content::Channel(change) => {
+            let (name, is_archived) = match change {
+                ChannelChange::Create { name, .. } | ChannelChange::Rename { name, .. } => {
+                    (hashed(name, first), None)
+                }
+                ChannelChange::Archive { is_archived, .. } => (None, Some(*is_archived)),
+            };
+            let channel = entry.channel(GroupId(stream.0)).unwrap_or(StreamId::ZERO).0;
+            Fact::Channel(ChannelFact { channel, name, is_archived }.into())
+        }
+        Content::BeginChannel(history) => Fact::BeginChannel {
+            channel: stream.0.into(),
+            full_history: *history == Policy::Full,
+            format: *version,
+        },
         Content::Upgrade => Fact::Upgrade,
         Content::Close(closing) => Fact::Close(users.number(&closing.user)),
         Content::Seal { .. } => Fact::Seal,
@@ -172,7 +190,7 @@ fn content_fact(users: &mut impl Numbering, entry: Option<&Entry>) -> Fact {
 }
 
 pub fn slot(users: &mut impl Numbering, commit: &Commit) -> Slot {
-    let (header, fact) = (commit.header(), fact(users, commit.entry()));
+    let (header, fact) = (commit.header(), fact(users, commit.header().stream, commit.entry()));
     let is_ruled = matches!(
         fact,
         Fact::Message
@@ -188,9 +206,21 @@ pub fn slot(users: &mut impl Numbering, commit: &Commit) -> Slot {
         id: digest(&commit.id().0),
         entry: long_digest(&header.entry.0),
         time: header.time,
-        author: commit.entry().filter(|_| is_ruled).map(|entry| users.number(&entry.author)),
+        author: commit
+            .entry()
+            .filter(|it| is_ruled && !it.content.is_by_authority())
+            .map(|entry| users.number(&entry.author)),
         fact,
+        cited: cited(commit.slot()),
     }
+}
+
+/// See [`Slot::cited`].
+pub fn cited(slot: &protocol::Slot) -> Option<u64> {
+    slot.changes().iter().find_map(|change| match change {
+        RootChange::Citation(size) => size.checked_sub(1),
+        _ => None,
+    })
 }
 
 pub fn receipt(receipt: &Receipt) -> record::Receipt {
@@ -280,6 +310,7 @@ pub fn view(reader: &PublicKey, number: StreamNumber, stream: &VerifiedStream) -
             roster: digest(&roots.roster.0),
             bans: digest(&roots.bans.0),
             invites: digest(&roots.invites.0),
+            channels: digest(&roots.channels.0),
         },
     }
 }

@@ -1,7 +1,7 @@
 //! What an entry counts for against its author's quota. No replicated decision depends on it.
 
 use guildhall_protocol::{
-    Addressed, Content, Entry, GroupId, PublicKey, Role, Rule, Setting, Slot, encode,
+    Addressed, ChannelChange, Content, Entry, GroupId, PublicKey, Role, Rule, Setting, Slot, encode,
 };
 
 use crate::row_bytes::STREAM_BYTES;
@@ -103,7 +103,7 @@ impl crate::Command {
 pub fn charge(group: GroupId, Entry { author, content, .. }: &Entry) -> Option<Charge> {
     let stream = match content {
         Content::Join { .. } => return None,
-        Content::Create { .. } => STREAM_BYTES,
+        Content::Create { .. } | Content::Channel(ChannelChange::Create { .. }) => STREAM_BYTES,
         _ => 0,
     };
     Some(((group, *author), stream + slot_bytes(content)))
@@ -118,6 +118,7 @@ pub fn removes(content: &Content) -> bool {
             | Content::Ban { .. }
             | Content::SetRole { role: Role::Member, .. }
             | Content::Revoke { .. }
+            | Content::Channel(ChannelChange::Archive { is_archived: true, .. })
             | Content::Decline
             | Content::PauseInvite { is_paused: true, .. }
             | Content::RateInvite { per_minute: Some(_), .. }

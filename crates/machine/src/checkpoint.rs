@@ -9,6 +9,7 @@
 //! The log also has its [orders], [losses] and [deposits], each tenure its [retries], and each stream its [names]. A stream's header ends with the two indexes that only entries of
 //! earlier formats fill.
 
+mod channels;
 mod deposits;
 mod losses;
 mod names;
@@ -90,10 +91,10 @@ fn spaces_of_tenure(id: TenureId, arrival: u64) -> [Space; 2] {
     [0, 16].map(|start| std::array::from_fn(|index| digest.0[start + index]))
 }
 
-/// Those of its blocks, its table, its names and its blocks' skeletons.
-pub fn spaces_of_stream(blocks: Space) -> [Space; 4] {
-    let [table, names] = [0xff, 0x0f].map(|mask| blocks.map(|byte| byte ^ mask));
-    [blocks, table, names, skeleton_space(blocks)]
+/// Those of its blocks, its table, its names, its blocks' skeletons and its channels.
+pub fn spaces_of_stream(blocks: Space) -> [Space; 5] {
+    let [table, names, channels] = [0xff, 0x0f, 0x3c].map(|mask| blocks.map(|byte| byte ^ mask));
+    [blocks, table, names, skeleton_space(blocks), channels]
 }
 
 fn spaces(view: &View) -> BTreeSet<Space> {
@@ -102,8 +103,8 @@ fn spaces(view: &View) -> BTreeSet<Space> {
     for group in view.groups.values() {
         twice.extend(spaces_of_tenure(group.id(), group.tenure.arrival));
         for stream in group.streams.values() {
-            let [blocks, table, names, skeletons] = spaces_of_stream(stream.space);
-            twice.extend([table, names]);
+            let [blocks, table, names, skeletons, channels] = spaces_of_stream(stream.space);
+            twice.extend([table, names, channels]);
             once.extend([blocks, skeletons]);
         }
     }
@@ -249,7 +250,8 @@ fn load_stream(
     (id, mut retries): (StreamId, Option<Retries>),
     (format, time): (u32, Time),
 ) -> Result<Stream, StoreError> {
-    let (store, [_, space, names, _]) = (&*archive.store, spaces_of_stream(tenure.space(id)));
+    let (store, [_, space, names, _, listed]) =
+        (&*archive.store, spaces_of_stream(tenure.space(id)));
     let (header, changes): (StreamHeader, Vec<StreamRows>) = match format {
         ..4 => table::load(store, space).map(|(saved, changes): (_, Vec<StreamChanges>)| {
             let header = (saved, Leaves::default(), Makers::default());
@@ -297,6 +299,11 @@ fn load_stream(
     saved.state.names.former = fold(former).collect();
     saved.state.names.awaited = fold(awaited).collect();
     saved.state.meters = OrdMap::from_iter(fold(meters)).into();
+    if !store.lengths(listed, 0..1).is_empty()
+        || !store.lengths(seconds::second(listed), 0..1).is_empty()
+    {
+        saved.state.channels = channels::load(store, listed)?;
+    }
     saved.purged = fold(purged).collect();
     restore(archive, tenure, (saved, format), (retries, time))
 }

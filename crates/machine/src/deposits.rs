@@ -91,10 +91,13 @@ impl Group {
         let (chain, mut sealed) = (&self.tenure.chain, self.clone());
         let signatures: Vec<Signature> = decode(&deposit.open(key.public(), key)?).ok()?;
         for (id, signature) in streams.iter().zip(signatures) {
+            let basis = self.basis_of(*id);
             let (stream, author) = (sealed.streams.get_mut(id)?, chain.current().key);
             let entry = Entry { author, signature, ..sealing.entry(stream, key) };
             let hashes = entry.hashes(chain.group(), *id);
-            Arc::make_mut(stream).commit(chain, entry, &hashes, *time, None).ok()?;
+            Arc::make_mut(stream)
+                .commit_under((chain, basis.as_deref()), entry, &hashes, *time, None)
+                .ok()?;
         }
         Some(sealed)
     }

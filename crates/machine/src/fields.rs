@@ -56,13 +56,23 @@ impl View {
             add(&of, &[("outsiders", outsiders), ("sealed", sealed)]);
             // Replicas store blocks and forget retries each in its own time.
             for (name, stream) in streams {
-                let State { settings, roster, bans, invites, turns, names, meters, makers } =
-                    stream.state();
+                let State {
+                    settings,
+                    roster,
+                    bans,
+                    invites,
+                    turns,
+                    names,
+                    meters,
+                    makers,
+                    channels,
+                } = stream.state();
                 let of = format!("{name:?} in {of}");
                 add(&of, &[("tip", stream.tip()), ("head", stream.head()), ("settings", settings)]);
                 add(&of, &[("roster", &stored(roster)), ("bans", &stored(bans))]);
                 add(&of, &[("invites", &stored(invites)), ("turns", &stored(turns))]);
                 add(&of, &[("names", names), ("meters", meters), ("makers", &stored(makers))]);
+                add(&of, &[("channels", &stored(channels))]);
                 add(&of, &[("expired", &stream.expired()), ("owed", &stream.owed)]);
                 add(
                     &of,

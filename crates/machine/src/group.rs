@@ -308,7 +308,7 @@ impl Group {
     }
 
     pub fn with_streams(tenure: Arc<TenureState>, streams: OrdMap<StreamId, Arc<Stream>>) -> Self {
-        let circles = streams.iter().filter(|(_, stream)| !stream.tip().is_group_wide());
+        let circles = streams.iter().filter(|(_, stream)| stream.tip().is_circle());
         let circles = || Circles::new(circles.map(|(id, stream)| (*id, stream.state())));
         let roster = streams.get(&tenure.id.group.stream()).map(|stream| &stream.state().roster);
         let homes = || roster.map(Homes::new).unwrap_or_default();

@@ -12,6 +12,7 @@ mod admin;
 mod ancestry;
 mod apply;
 mod backlog;
+mod channels;
 mod charges;
 mod checked;
 mod checkpoint;

@@ -134,6 +134,7 @@ pub struct Folded(
     Names,
     Meters,
     (Vec<Retry>, Leaves, Makers),
+    guildhall_protocol::Channels,
 );
 
 impl Folded {
@@ -151,6 +152,7 @@ impl Folded {
                 stream.retries.leaves.clone(),
                 stream.state().makers.clone(),
             ),
+            stream.state().channels.clone(),
         )
     }
 
@@ -166,12 +168,21 @@ impl Folded {
         tenure: &TenureState,
         time: Time,
     ) -> Result<Stream, StoreError> {
-        let Self(saved, purged, warrants, unread, turns, names, meters, (rows, leaves, makers)) =
-            self;
+        let Self(
+            saved,
+            purged,
+            warrants,
+            unread,
+            turns,
+            names,
+            meters,
+            (rows, leaves, makers),
+            channels,
+        ) = self;
         let mut saved = SavedStream { purged, warrants, unread, ..saved };
         (saved.state.turns, saved.state.names) = (turns, names);
         saved.state.names.index(saved.state.roster.iter());
-        saved.state.meters = meters;
+        (saved.state.meters, saved.state.channels) = (meters, channels);
         let mut retries = Retries::default();
         retries.extend(rows, time);
         (retries.leaves, saved.state.makers) = (leaves, makers);

@@ -33,6 +33,7 @@ impl Stream {
     fn may_owe_name(&self, slot: u64) -> bool {
         self.holds_name_at(slot)
             && !self.state().settings.is_named_at(slot)
+            && !self.state().channels.is_named_at(slot)
             && self.owed.first_unexpected(slot, self.size()) > slot
             && self.room_to_owe(0) > 1
     }

@@ -245,6 +245,10 @@ impl View {
                 sequencer.after_upgrade(stream);
             }
         }
+        // A damaged backup may have lost one whole.
+        for channel in Vec::from_iter(sequencer.group.missing_channels()) {
+            sequencer.begin_channel(channel);
+        }
         outsiders.into_iter().for_each(|user| sequencer.remove_from_circles(user, true));
         Some(self.learn(known, changes))
     }

@@ -2,6 +2,7 @@
 //! streams.
 
 mod certificates;
+mod channels;
 mod drafts;
 mod homes;
 mod late_leaves;
@@ -216,6 +217,9 @@ impl Sequencer<'_> {
             return Err(Refusal::TooLarge);
         }
         self.check_leave(&write.addressed)?;
+        if stream.is_channel() {
+            return self.commit(write);
+        }
         if *stream != self.group.id().group.stream() {
             self.check_circle_entry(*stream, entry)?;
             self.upgrade(*stream, entry)?;
@@ -245,11 +249,16 @@ impl Sequencer<'_> {
         }
         // A second closing would let a moderator keep a dormant circle for ever.
         let is_repeat = guarded.is_some_and(|user| self.group.member(&user).is_none());
+        let channel = entry.channel(self.group.id().group);
         let header = self.commit(write)?;
+        channel.into_iter().for_each(|channel| self.begin_channel(channel));
         if let Some(chain) = chain {
             Arc::make_mut(&mut self.group.tenure).chain = Arc::new(chain);
         }
         if let Some(user) = removed {
+            if self.group.has_channels() {
+                self.changes.removed.push((self.group.id(), user, header.position));
+            }
             if self.rules.has(Rule::OffersEndWithStays) {
                 self.group.note_departure(user, self.time);
             }
@@ -448,6 +457,7 @@ impl Sequencer<'_> {
         }
         if self.rules.has(Rule::PurgesAreChecked) {
             self.group.check_purge(&write)?;
+            self.group.check_allowance(&write, self.time)?;
         }
         let change_of_link =
             self.rules.has(Rule::TiedInvites).then(|| self.group.change_of_link(&write.addressed));
@@ -467,11 +477,12 @@ impl Sequencer<'_> {
         let former_offer = offer(self.group);
         // The fold refuses to admit a member.
         let former_home = if is_newcomer { None } else { home_of_mover(self.group) };
+        let basis = self.group.basis_of(id);
         let commit = |stream: &mut Stream| {
             if slows_returns {
                 stream.meter_return(&tenure.chain, &entry, self.time)?;
             }
-            stream.commit(&tenure.chain, entry, &hashes, self.time, cited)
+            stream.commit_under((&tenure.chain, basis.as_deref()), entry, &hashes, self.time, cited)
         };
         let header = match self.group.streams.get_mut(&id) {
             Some(stream) => commit(Arc::make_mut(stream))?,

@@ -34,7 +34,7 @@ impl Group {
         // Format 4 signed no rolls, and timed no cuts.
         let predates_rolls =
             |it: &Following| it.went_back && !matches!(it.cut, LastCut::Timed { .. });
-        !circle.tip().is_group_wide()
+        circle.tip().is_circle()
             && (circle.state().roster.is_empty()
                 || self.may_erase(circle, self.time(now))
                 || roll

@@ -47,7 +47,7 @@ impl Group {
         let state = circle.state();
         let emptied = state.settings.closed.map_or(circle.tip().time(), |closing| closing.time);
         let has_waited = |seconds| emptied.saturating_add(seconds) < now;
-        state.roster.is_empty() && has_waited(DEADLINE_S_MAX)
+        circle.is_deserted() && has_waited(DEADLINE_S_MAX)
             || has_waited(DORMANT_S) && self.is_dormant(circle)
     }
 
@@ -66,6 +66,7 @@ impl Group {
                     && now <= header.time.saturating_add(DEADLINE_S_MAX))
         };
         head.stream != self.id().group.stream()
+            && !head.stream.is_channel()
             && !self.streams.contains_key(&head.stream)
             && !statement.verdicts.iter().any(is_recent)
     }
@@ -114,7 +115,7 @@ impl Group {
         let now = self.time(now);
         let has_lapsed = |stream: &Stream| {
             self.may_sweep()
-                && !stream.state().roster.is_empty()
+                && !stream.is_deserted()
                 && !self.may_erase(stream, now)
                 && (stream.holds_more_than_needed(now)
                     || stream.tip().is_group_wide() && self.tenure.refusals.has_expired(now))

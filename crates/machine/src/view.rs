@@ -51,6 +51,8 @@ pub struct Changes {
     pub readers: Vec<(TenureId, PublicKey)>,
     /// Those of them who have been made an offer.
     pub offered: Vec<(TenureId, PublicKey)>,
+    /// Those who are out of a group that has channels, each with the commit that removed them.
+    pub removed: Vec<(TenureId, PublicKey, u64)>,
     /// Tenures that changed phase, went away, or have a new record for their standby.
     pub phases: BTreeSet<TenureId>,
     /// Tenures that have begun, or have news of a home.

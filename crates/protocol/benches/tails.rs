@@ -46,8 +46,7 @@ fn measure(kind: &str, commits: u64, write: impl Fn(&mut Authority, u64)) {
     let terms = InviteTerms { expires: group.time + 100_000, uses: None };
     group.post("olga", Content::Revoke { key: authority::id("invite") });
     group.post("olga", Content::Invite { key: authority::id("invite"), terms });
-    let open =
-        Open { joins: Vec::new(), wants: Vec::new(), tail: Some(TailMode::Full), home: None };
+    let open = Open { tail: Some(TailMode::Full), ..Open::default() };
     let (ask, chain) = (group.ask("olga", Operation::Open(open)).value, group.chain.clone());
     let Frame::Snapshot { statement, streams } = group.answer(&ask) else { unreachable!() };
     let verifier = Verifier { chain: &chain, authors: &Unchecked };

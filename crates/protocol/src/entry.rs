@@ -103,6 +103,10 @@ pub enum Content {
     Missing { ranges: Vec<Positions> },
     /// A [`Self::Certify`] that leaves the user's home, since the new key has named the same one.
     CertifyAtHome { user: PublicKey, certificate: Box<Certificate> },
+    /// A moderator changes the list of channels. Group-wide stream only.
+    Channel(crate::ChannelChange),
+    /// By the authority: position 0 of a channel that has just been listed.
+    BeginChannel(Policy),
 }
 
 /// The part of an entry's kind that its commit id shows even after a purge.
@@ -154,6 +158,7 @@ impl Content {
                 | Self::Certify { .. }
                 | Self::CertifyAtHome { .. }
                 | Self::Standby(_)
+                | Self::BeginChannel(_)
                 | Self::Missing { .. }
         )
     }

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::channel::Citation;
 use crate::{
     Authorship, Class, Content, Counter, Entry, Hash, Invite, NewOwner, Numbering, Positions,
     Profile, PublicKey, Refusal, Role, Rule, Setting, Settings, State, Tenure, Time, Tip,
@@ -27,6 +28,8 @@ pub(crate) struct Place<'a> {
     pub tenure: &'a Tenure,
     pub cited: Option<Facts>,
     pub counter: Counter,
+    /// In a channel.
+    pub citation: Option<Citation<'a>>,
 }
 
 impl Place<'_> {
@@ -88,10 +91,13 @@ impl State {
     /// Applies `entry`, whose signatures hold. A refusal leaves the state as it was.
     pub(crate) fn fold(&mut self, entry: &Entry, place: &Place<'_>) -> Result<(), Refusal> {
         entry.check_form(place.time)?;
-        self.authorize(entry, place)?;
+        let lent = match place.citation {
+            Some(citation) => Some(self.authorize_in_channel(entry, place, citation)?),
+            None => self.authorize(entry, place).map(|()| None)?,
+        };
         // After the author's rights, or the refusal would tell a stranger that the circle exists.
         let fits = match entry.content {
-            Content::Create { .. } => true,
+            Content::Create { .. } | Content::BeginChannel(_) => true,
             Content::Loss { .. } => entry.version == self.settings.format.max(crate::FORMAT_3),
             Content::Upgrade => entry.version == self.settings.format + 1,
             _ if entry.content.is_by_authority() => entry.version == self.settings.format,
@@ -107,8 +113,9 @@ impl State {
         }
         let settings = self.settings_after(entry, place.position);
         require(settings.as_ref().is_none_or(Settings::within_limits), Refusal::TooLarge)?;
-        self.meter(entry, place.time, place.cited, place.counter)
+        self.meter(entry, place.time, place.cited, (place.counter, lent))
             .map_err(|it| place.told(entry, it))?;
+        self.note_channels(entry, place.tip.group(), (place.position, place.time));
         if let Some(settings) = settings {
             self.set_settings(settings);
         }
@@ -124,17 +131,14 @@ impl State {
     /// than the fold. It vouches for nothing until its roots are found to be the fold's.
     pub fn skim<'a>(
         &mut self,
+        group: crate::GroupId,
         entries: impl Iterator<Item = (u64, Time, &'a Entry, Option<Facts>)>,
     ) {
         let mut admitted = Vec::new();
         for (position, time, entry, cited) in entries {
-            let _ = self.meter(entry, time, cited, Counter::Auditor);
+            let _ = self.meter(entry, time, cited, (Counter::Auditor, None));
             if entry.content.class() == Class::Message {
                 continue;
-            }
-            let settings = self.settings_after(entry, position);
-            if let Some(settings) = settings.filter(Settings::within_limits) {
-                self.set_settings(settings);
             }
             let needs_no_row = matches!(
                 entry.content,
@@ -142,6 +146,11 @@ impl State {
             );
             if !needs_no_row {
                 self.roster.merge(admitted.drain(..).collect());
+            }
+            self.note_channels(entry, group, (position, time));
+            let settings = self.settings_after(entry, position);
+            if let Some(settings) = settings.filter(Settings::within_limits) {
+                self.set_settings(settings);
             }
             admitted.extend(self.update_maps(entry, position, time));
         }
@@ -164,7 +173,7 @@ impl State {
 
     fn settings_after(&self, entry: &Entry, position: u64) -> Option<Settings> {
         let settings = self.settings.after(entry, position)?;
-        let creates = matches!(entry.content, Content::Create { .. });
+        let creates = matches!(entry.content, Content::Create { .. } | Content::BeginChannel(_));
         Some(if creates { Settings { format: entry.version, ..settings } } else { settings })
     }
 
@@ -257,7 +266,7 @@ impl State {
         }
     }
 
-    fn authorize_member(
+    pub(crate) fn authorize_member(
         &self,
         entry: &Entry,
         role: Role,
@@ -277,6 +286,10 @@ impl State {
                 require(!group_wide, Misplaced)?;
                 require(self.role(user).is_none(), AlreadyMember)?;
                 require(self.bans.get(user).is_none(), Banned)
+            }
+            Content::Channel(_) => {
+                require(group_wide, Misplaced)?;
+                self.channels.allow(entry, place.tip.group())
             }
             Content::Leave => require(!group_wide || role != Role::Owner, OwnerMustStay),
             Content::Kick { user } => outranks_member(user),
@@ -325,7 +338,11 @@ impl State {
         }
     }
 
-    fn authorize_authority(&self, content: &Content, place: &Place<'_>) -> Result<(), Refusal> {
+    pub(crate) fn authorize_authority(
+        &self,
+        content: &Content,
+        place: &Place<'_>,
+    ) -> Result<(), Refusal> {
         let tip = place.tip;
         let fits = match *content {
             Content::Removal { user } => !tip.is_group_wide() && self.role(&user).is_some(),
@@ -340,6 +357,7 @@ impl State {
                 [place.position, tip.size()] == [position; 2] && previous == tip.previous()
             }
             Content::Upgrade => true,
+            Content::BeginChannel(_) => false,
             Content::Certify { user, ref certificate }
             | Content::CertifyAtHome { user, ref certificate } => {
                 self.takes_certificate(user, certificate)
@@ -352,7 +370,7 @@ impl State {
             }
             Content::Loss { owner, .. } => owner == self.new_owner(tip, place.tenure),
             Content::Missing { ref ranges } => {
-                let is_abandoned = !tip.is_group_wide() && self.roster.is_empty();
+                let is_abandoned = tip.is_circle() && self.roster.is_empty();
                 (is_abandoned || self.settings.admit_missing(ranges, place.position))
                     && ascending(ranges)
                     && ranges.iter().all(|range| self.holds(range.clone(), place))

@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 
+use crate::ChannelChange::{Create, Rename};
 use crate::fold::require;
 use crate::limits::*;
 use crate::{Content, Entry, FORMAT_1, FORMAT_2, FORMAT_3, FORMAT_VERSION, Refusal, Setting, Time};
@@ -28,6 +29,7 @@ impl Content {
             Self::Set(Setting::Rule(_)) | Self::PauseInvite { .. } | Self::RateInvite { .. } => {
                 FORMAT_3..=FORMAT_VERSION
             }
+            Self::Channel(_) | Self::BeginChannel(_) => crate::FORMAT_4..=FORMAT_VERSION,
             Self::Add { .. } => FORMAT_1..=FORMAT_1,
             _ => FORMAT_1..=FORMAT_VERSION,
         }
@@ -46,7 +48,10 @@ impl Content {
             }
             Self::Join { profile, .. } | Self::SetProfile(profile) => label(&profile.name),
             Self::SetName(name) => label(name),
-            Self::Set(Setting::Name(name)) => name.len() <= NAME_BYTES_MAX,
+            Self::Set(Setting::Name(name))
+            | Self::Channel(Create { name, .. } | Rename { name, .. }) => {
+                name.len() <= NAME_BYTES_MAX
+            }
             Self::Set(Setting::Topic(topic)) => topic.len() <= VALUE_BYTES_MAX,
             Self::Set(Setting::Key { name, value }) => {
                 label(name) && value.as_ref().is_none_or(|value| value.len() <= VALUE_BYTES_MAX)

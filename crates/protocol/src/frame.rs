@@ -482,6 +482,7 @@ pub struct StreamSnapshot {
     /// Open the settings root.
     pub settings: Arc<Settings>,
     /// The reader's row, with their floor, and those that [were asked for](crate::Operation::Members).
+    /// A channel has none.
     pub membership: MapProof<Member>,
     /// The seal that the settings name, where [`crate::Want::needs_seal`] and the request is an open.
     pub seal: Option<Span>,
@@ -491,6 +492,18 @@ pub struct StreamSnapshot {
     pub page: Option<Page>,
     /// What is [due](crate::Due) with the page and the floor, oldest first.
     pub warrants: Vec<Entry>,
+    /// In a channel, if the reader's floor lies between 0 and its end.
+    pub below_floor: Option<Box<BelowFloor>>,
+}
+
+/// The last commit of a channel that does not cite the reader's join. It shows no more than a
+/// withheld slot would.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BelowFloor {
+    /// Places it under the head.
+    pub commit: Inclusion,
+    /// Open its state root.
+    pub roots: Roots,
 }
 
 /// Proven rows of one of a stream's maps.
@@ -500,6 +513,7 @@ pub enum Listing {
     Roster(MapProof<Member>),
     Bans(MapProof<u64>),
     Invites(MapProof<Invite>),
+    Channels(MapProof<crate::Channel>),
 }
 
 /// The next commits of a stream, under a head that is signed once for all readers. A withheld

@@ -6,10 +6,11 @@ use std::sync::Arc;
 
 pub use self::unsettled::Move;
 use self::unsettled::Unsettled;
+use crate::channel::Citation;
 use crate::fold::Place;
 use crate::map::MapValue;
 use crate::{
-    Authorship, Chain, Class, Content, Counter, Entry, EntryHashes, Facts, GroupId, Header,
+    Authorship, Chain, Class, Content, Counter, Entry, EntryHashes, Facts, GroupId, Hash, Header,
     LinkFault, Makers, Refusal, Roots, Slot, Slots, State, StreamId, Tagged, Time, Tip,
 };
 
@@ -40,13 +41,14 @@ pub struct Ledger {
 pub struct Refold<'a> {
     ledger: &'a mut Ledger,
     chain: &'a Chain,
+    group: Option<&'a Ledger>,
     end: (u64, Roots),
 }
 
 impl Refold<'_> {
     /// Whether the next message can be judged by its author alone.
     pub fn lets_all_post(&self) -> bool {
-        self.ledger.state.settings.rules.let_all_post()
+        self.ledger.state.settings.rules.let_all_post() && !self.ledger.tip.stream().is_channel()
     }
 
     /// Takes such a message, which need not be decoded. See [`Slot::bare_message_author`].
@@ -65,7 +67,6 @@ impl Refold<'_> {
     /// Takes any slot.
     pub fn slot(&mut self, slot: &Slot, cited: Option<Facts>) -> Result<(), ReplayError> {
         match slot {
-            Slot::Withheld { .. } => {}
             Slot::Full { entry, .. }
                 if entry.content.class() == Class::Message && self.lets_all_post() =>
             {
@@ -75,9 +76,9 @@ impl Refold<'_> {
                     keys: entry.keys(),
                 });
             }
-            Slot::Full { changes, .. } | Slot::Stripped { changes, .. } => {
-                self.ledger.fold_again(self.chain, self.end, slot, cited)?;
-                self.end.1 = self.end.1.with(changes);
+            _ => {
+                self.ledger.fold_again((self.chain, self.group), self.end, slot, cited)?;
+                self.end.1 = self.end.1.with(slot.changes());
             }
         }
         self.end.0 += 1;
@@ -118,7 +119,7 @@ impl Ledger {
     pub fn restore(tip: Tip, mut state: State) -> Result<Self, LinkFault> {
         // Format 4 kept these.
         state.names.forget_awaited_before(tip.size());
-        (*tip.roots() == state.roots())
+        (*tip.roots() == Roots { citation: tip.roots().citation, ..state.roots() })
             .then_some(Self { tip, state, unsettled: None })
             .ok_or(LinkFault::Roots)
     }
@@ -172,14 +173,43 @@ impl Ledger {
         time: Time,
         cited: Option<Facts>,
     ) -> Result<(Slot, Header), Refusal> {
+        self.commit_under((chain, None), entry, hashes, time, cited)
+    }
+
+    /// The same, given the `group`-wide stream, without which a channel takes nothing.
+    pub fn commit_under(
+        &mut self,
+        (chain, group): (&Chain, Option<&Self>),
+        entry: Entry,
+        hashes: &EntryHashes,
+        time: Time,
+        cited: Option<Facts>,
+    ) -> Result<(Slot, Header), Refusal> {
         crate::fold::require(!entry.is_stripped(), Refusal::Misplaced)?;
-        let time = time.max(self.tip.time());
-        let roots = self.fold(chain, self.end(), &entry, time, cited, Counter::Authority)?;
+        let (time, basis) =
+            (time.max(self.tip.time()), (chain, self.next_citation(group, &entry)?));
+        let roots = self.fold(basis, self.end(), &entry, time, cited, Counter::Authority)?;
         let changes = roots.changes_from(self.tip.roots());
         let facts = Facts { class: entry.content.class(), time, author: hashes.author };
         let header = self.tip.push(facts, (Some(&entry), hashes.entry), &changes);
         self.state.names.forget_awaited_before(self.tip.size());
         Ok((Slot::Full { time, entry, changes }, header))
+    }
+
+    /// What `entry` would cite as a channel's next commit. A seal leaves out the group-wide stream's
+    /// own, so both servers of a handoff make the same, in whatever order they seal.
+    fn next_citation<'a>(
+        &self,
+        group: Option<&'a Self>,
+        entry: &Entry,
+    ) -> Result<Option<Citation<'a>>, Refusal> {
+        if !self.tip.stream().is_channel() {
+            return Ok(None);
+        }
+        let Self { tip, state, .. } = group.ok_or(Refusal::NoAccess)?;
+        let is_sealed = entry.content.class() == Class::Seal && tip.tenure() > self.tip.tenure();
+        let size = (tip.size() - u64::from(is_sealed)).max(self.tip.roots().citation);
+        Ok(Some(Citation { size, group: Some(state) }))
     }
 
     /// The part of the later purge `entry` that names commits which are here. It is no longer signed.
@@ -198,10 +228,17 @@ impl Ledger {
         Some(part)
     }
 
-    /// Whether `entry` could be the next commit. The arguments are as for [`Self::commit`].
-    pub fn allows(&self, chain: &Chain, entry: &Entry, time: Time, cited: Option<Facts>) -> bool {
-        let time = time.max(self.tip.time());
-        self.clone().fold(chain, self.end(), entry, time, cited, Counter::Authority).is_ok()
+    /// Whether `entry` could be the next commit. The arguments are as for [`Self::commit_under`].
+    pub fn allows(
+        &self,
+        (chain, group): (&Chain, Option<&Self>),
+        entry: &Entry,
+        time: Time,
+        cited: Option<Facts>,
+    ) -> bool {
+        let (time, counter) = (time.max(self.tip.time()), Counter::Authority);
+        let fold = |it| self.clone().fold((chain, it), self.end(), entry, time, cited, counter);
+        self.next_citation(group, entry).and_then(fold).is_ok()
     }
 
     /// Counts the name in a former member's join as a change of name, if the fold will take that. Only an
@@ -216,7 +253,7 @@ impl Ledger {
         let counts = slow_s > 0
             && matches!(&entry.content, Content::Join { profile, .. } if !profile.name.is_empty())
             && self.state.turn(&entry.author) > 0
-            && self.allows(chain, entry, time, None);
+            && self.allows((chain, None), entry, time, None);
         let meter = crate::Meter::Changes(entry.author, slow_s);
         if counts {
             self.state.meters.spend(meter, 1, 1, time).map_err(Refusal::SlowMode)
@@ -233,24 +270,40 @@ impl Ledger {
         slot: &Slot,
         cited: Option<Facts>,
     ) -> Result<(Header, Option<EntryHashes>), ReplayError> {
-        self.fold_again(chain, self.end(), slot, cited)?;
+        self.replay_under((chain, None), slot, cited)
+    }
+
+    /// The same, given the `group`-wide stream as of the slot's citation or later. Without that,
+    /// a channel's authors are taken to have had every right.
+    pub fn replay_under(
+        &mut self,
+        basis: (&Chain, Option<&Self>),
+        slot: &Slot,
+        cited: Option<Facts>,
+    ) -> Result<(Header, Option<EntryHashes>), ReplayError> {
+        self.fold_again(basis, self.end(), slot, cited)?;
         Ok(self.tip.append(slot)?)
     }
 
     fn fold_again(
         &mut self,
-        chain: &Chain,
+        (chain, group): (&Chain, Option<&Self>),
         end: (u64, Roots),
         slot: &Slot,
         cited: Option<Facts>,
     ) -> Result<(), ReplayError> {
+        let Roots { roster, citation: size, extensions, .. } = end.1.with(slot.changes());
+        if group.is_some_and(|it| it.tip.size() < size) || extensions != Hash::ZERO {
+            return Err(LinkFault::Roots.into());
+        }
         let Some(entry) = slot.entry() else { return Ok(()) };
         if matches!(entry.content, Content::PassOwnership { .. } | Content::Loss { .. }) {
             self.settle_so_far()?;
         }
-        let roster = end.1.with(slot.changes()).roster;
+        let citation = Citation { size, group: group.map(Self::state) };
+        let basis = (chain, self.tip.stream().is_channel().then_some(citation));
         let counter = self.unsettled.as_ref().map_or(Counter::Auditor, |it| it.counter);
-        let roots = Roots { roster, ..self.fold(chain, end, entry, slot.time(), cited, counter)? };
+        let roots = Roots { roster, ..self.fold(basis, end, entry, slot.time(), cited, counter)? };
         if roots.changes_from(&end.1) != slot.changes() || !self.claim_roster(roster) {
             return Err(LinkFault::Roots.into());
         }
@@ -264,7 +317,15 @@ impl Ledger {
 
     /// Begins to replay slots that [`Tip::link`] has already taken on from this ledger's tip.
     pub fn refold<'a>(&'a mut self, chain: &'a Chain) -> Refold<'a> {
-        Refold { end: self.end(), ledger: self, chain }
+        self.refold_under((chain, None))
+    }
+
+    /// The same, as for [`Self::replay_under`].
+    pub fn refold_under<'a>(
+        &'a mut self,
+        (chain, group): (&'a Chain, Option<&'a Self>),
+    ) -> Refold<'a> {
+        Refold { end: self.end(), ledger: self, chain, group }
     }
 
     /// The next position, and the roots before it.
@@ -274,7 +335,7 @@ impl Ledger {
 
     fn fold(
         &mut self,
-        chain: &Chain,
+        (chain, citation): (&Chain, Option<Citation<'_>>),
         (position, old): (u64, Roots),
         entry: &Entry,
         time: Time,
@@ -284,11 +345,13 @@ impl Ledger {
         let tenure = chain.tenure_of(&entry.content, self.tip.tenure(), position);
         let tenure = tenure.ok_or(Refusal::StaleChain)?;
         let settings = Arc::as_ptr(&self.state.settings);
-        self.state
-            .fold(entry, &Place { tip: &self.tip, position, time, tenure, cited, counter })?;
+        self.state.fold(
+            entry,
+            &Place { tip: &self.tip, position, time, tenure, cited, counter, citation },
+        )?;
         // The fold makes the new settings before it drops the old, so the addresses differ.
         let unchanged = settings == Arc::as_ptr(&self.state.settings);
         let settings = if unchanged { old.settings } else { self.state.settings.digest() };
-        Ok(self.state.roots_with(settings))
+        Ok(Roots { citation: citation.map_or(0, |it| it.size), ..self.state.roots_with(settings) })
     }
 }

@@ -12,6 +12,7 @@ mod branches;
 mod certificate;
 mod certify;
 mod chain;
+mod channel;
 mod codec;
 mod contact;
 mod counts;
@@ -51,6 +52,7 @@ mod policy;
 mod positions;
 mod refusal;
 mod request;
+mod roots;
 mod rows;
 mod rules;
 mod settings;
@@ -79,6 +81,7 @@ pub use chain::{
     Card, Chain, ChainError, ChainPart, Charter, Genesis, Handoff, Order, OwnerChange,
     RECORD_VERSION, Record, Succession, Tenure,
 };
+pub use channel::{Channel, ChannelChange, Channels, Modes, Subject, Superseded};
 pub use codec::{
     DecodeError, FORMAT_1, FORMAT_2, FORMAT_3, FORMAT_4, FORMAT_VERSION, Tag, Tagged, decode,
     encode, encode_into, hash,
@@ -92,8 +95,9 @@ pub use excerpt::HeadPath;
 pub use extensions::{Extension, Extensions};
 pub use fold::Facts;
 pub use frame::{
-    Attestation, ClockFault, Frame, HandoffOutcome, Head, HeadProof, Inclusion, Listing, Offer,
-    Page, Problem, Span, Statement, Status, Step, StreamSnapshot, TailFrame, Verdict,
+    Attestation, BelowFloor, ClockFault, Frame, HandoffOutcome, Head, HeadProof, Inclusion,
+    Listing, Offer, Page, Problem, Span, Statement, Status, Step, StreamSnapshot, TailFrame,
+    Verdict,
 };
 pub use ids::{
     CommitId, GroupId, Hash, ParseIdError, PublicKey, RecoveryId, Signature, StreamId, Time,
@@ -129,13 +133,14 @@ pub use request::{
     Ask, CopyChoice, Lookup, MapName, Nonce, Open, Operation, Registration, Relayed, Request,
     Secret, Submit, TailMode, Want,
 };
+pub use roots::{RootChange, Roots};
 pub use rows::{Gate, Invite, InviteTerms, Member, Origin, Profile, Role};
 pub use rules::{Rule, Rules};
 pub use settings::{Closing, Policy, Setting, Settings};
 pub use settlement::{CarriedBranch, Settlement};
 pub use skip::{Last, Skip, Skips};
 pub use slot::{Authorship, Header, Slot, Slots};
-pub use state::{RootChange, Roots, State};
+pub use state::State;
 pub use text::{Cover, Naming};
 pub use tick::Tick;
 pub use ties::{InviteTag, invite_tag};

@@ -86,6 +86,8 @@ pub const ENTRIES_MAX: usize = 256;
 /// A member in this many circles cannot enter another. One that they were the last to leave counts
 /// for [`DEADLINE_S_MAX`] more.
 pub const CIRCLES_MAX: usize = 1024;
+/// Channels in one group, archived ones included.
+pub const CHANNELS_MAX: usize = 1000;
 /// Offers in one answer.
 pub const OFFERS_MAX: usize = 256;
 /// Streams in a snapshot. It is more than [`CIRCLES_MAX`], which format 1 did not hold to.

@@ -111,6 +111,11 @@ impl Meters {
         Ok(())
     }
 
+    /// What has been spent in the period that is running, if one is.
+    pub fn used(&self, meter: Meter, now: Time) -> u32 {
+        self.rows.get(&meter).filter(|(end, _)| now < *end).map_or(0, |(_, used)| *used)
+    }
+
     pub(crate) fn is_running(&self, meter: Meter, now: Time) -> bool {
         self.rows.get(&meter).is_some_and(|(end, _)| now < *end)
     }

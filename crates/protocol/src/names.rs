@@ -72,7 +72,9 @@ fn removed<V>(item: DiffItem<'_, '_, u64, V>) -> Option<u64> {
 impl State {
     /// Whether a row or the settings show the text of the slot at `position`.
     pub fn uses_text_at(&self, position: u64) -> bool {
-        self.names.users.contains_key(&position) || self.settings.is_named_at(position)
+        self.names.users.contains_key(&position)
+            || self.settings.is_named_at(position)
+            || self.channels.is_named_at(position)
     }
 
     /// Whether the slot at `position` holds a text that a purge can strip.
@@ -81,7 +83,7 @@ impl State {
     }
 
     /// A creation has two texts, and stays whole while either is in use.
-    fn release(&mut self, position: u64) {
+    pub(crate) fn release(&mut self, position: u64) {
         if !self.uses_text_at(position) {
             self.names.former.insert(position, ());
         }
@@ -110,6 +112,8 @@ impl State {
         for single in content.singles() {
             if let Some(user) = self.names.users.remove(&single) {
                 self.roster.update(&user, |member| member.clear_name());
+                self.release(single);
+            } else if self.channels.clear_name(single) {
                 self.release(single);
             }
         }

@@ -67,6 +67,13 @@ impl Indexed for Member {
     }
 }
 
+impl Indexed for crate::Channel {
+    fn renumber(&mut self, numbering: &Numbering) {
+        self.created.renumber(numbering);
+        self.naming.iter_mut().for_each(|it| it.position.renumber(numbering));
+    }
+}
+
 impl Indexed for Invite {
     fn renumber(&mut self, numbering: &Numbering) {
         self.origin.iter_mut().for_each(|it| it.position.renumber(numbering));

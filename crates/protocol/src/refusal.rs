@@ -26,7 +26,9 @@ pub enum Refusal {
     #[error("what it names is no member, ban or invite there, and no message or name of yours")]
     NoSuchTarget,
     /// The entry breaks a size limit.
-    #[error("it would pass a limit on size, or on the number of circles, bans, invites or keys")]
+    #[error(
+        "it would pass a limit on size, or on the number of channels, circles, bans, invites or keys"
+    )]
     TooLarge,
     /// The entry makes no sense in this stream or at this position.
     #[error("this kind of entry is not valid here")]
@@ -95,6 +97,9 @@ pub enum Refusal {
     /// The owner's first key has signed a record, and the group knows their recovery key.
     #[error("this takes the owner's recovery phrase")]
     NeedsPhrase,
+    /// See [`crate::ChannelChange::Archive`].
+    #[error("the channel is archived")]
+    Archived,
 }
 
 impl Refusal {

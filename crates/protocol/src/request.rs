@@ -210,7 +210,8 @@ tagged!(Lookup => Lookup, Registration => Registration, Submit => Submit, Ask =>
 pub enum Operation {
     /// A snapshot of all the user's streams, after any joins, and then perhaps a tail.
     Open(Open),
-    /// A snapshot of one stream, for its page. Served in the history lane.
+    /// A snapshot of one stream, for its page. A channel's is followed by the group-wide stream's.
+    /// Served in the history lane.
     Read(Want),
     /// Up to `rows` rows of a map, from the hashed key `from`. Served in the history lane.
     List { stream: StreamId, map: MapName, from: Hash, rows: u32 },
@@ -232,16 +233,35 @@ pub enum Operation {
     Own { stream: StreamId, from: u64 },
     /// A [read](Self::Read) that also proves the rows of `users`, or that they have none.
     Members { want: Want, users: Vec<PublicKey> },
-    /// A spot check: as [`Self::Heads`], unless those have [this hash](Self::check).
-    Check(Hash),
+    /// A spot check: as [`Self::Heads`] with those of `channels`, unless they have [this hash](Self::check).
+    Check { held: Hash, channels: Vec<StreamId> },
 }
 
 impl Operation {
-    /// The spot check of a reader who holds `heads`, in any order.
+    /// The spot check of a reader who holds `heads`, in any order, and follows no channel.
     pub fn check(heads: &[Head]) -> Self {
+        Self::Check { held: Self::digest_of(heads), channels: Vec::new() }
+    }
+
+    /// What a spot check names `heads` by.
+    pub fn digest_of(heads: &[Head]) -> Hash {
         let mut ids = Vec::from_iter(heads.iter().map(|head| head.id));
         ids.sort_unstable();
-        Self::Check(hash(Tag::HeldHeads, &ids))
+        hash(Tag::HeldHeads, &ids)
+    }
+
+    /// Whether it is a spot check that names `heads`.
+    pub fn holds(&self, heads: &[Head]) -> bool {
+        matches!(self, Self::Check { held, .. } if *held == Self::digest_of(heads))
+    }
+
+    /// The channels that its answer has beside the user's own streams.
+    pub fn channels(&self) -> Vec<StreamId> {
+        match self {
+            Self::Open(open) => open.channels.iter().map(|(channel, _)| *channel).collect(),
+            Self::Check { channels, .. } => channels.clone(),
+            _ => Vec::new(),
+        }
     }
 }
 
@@ -257,6 +277,9 @@ pub struct Open {
     /// Where the home that an entry names can be called, unless that home carries the request and
     /// so adds its card. A group takes no home without either.
     pub home: Option<Hint>,
+    /// The channels to follow, ascending, each with the mode that a tail has there. The answer
+    /// leaves out one that does not exist.
+    pub channels: Vec<(StreamId, TailMode)>,
 }
 
 /// What a reader wants of one stream beside its head and state.
@@ -296,6 +319,7 @@ pub enum MapName {
     Roster,
     Bans,
     Invites,
+    Channels,
 }
 
 pub(crate) fn check_deadline(deadline: Time, now: Time) -> Result<(), Refusal> {
@@ -319,6 +343,15 @@ impl Ask {
     }
 
     fn broken_rule(&self) -> Option<String> {
+        let channels = self.operation.channels();
+        if !channels.is_sorted_by(|one, next| one < next)
+            || !channels.iter().all(StreamId::is_channel)
+        {
+            return Some("channels that are out of order, or are not channels".to_owned());
+        }
+        if let Some(rule) = over(channels.len(), CHANNELS_MAX, "channels") {
+            return Some(rule);
+        }
         let open = match &self.operation {
             Operation::Open(open) => open,
             Operation::HandOff { target, .. } => return broken_hint(std::slice::from_ref(target)),

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::channel::Footing;
 use crate::fold::require;
 use crate::limits::{PURGE_POSITIONS_MAX, RECENT_S};
 use crate::meters::{Counter, Meter};
@@ -47,6 +48,8 @@ impl Content {
     /// Whether it adds a text, a member, a circle or a way in.
     pub fn adds(&self) -> bool {
         use Setting::{Key, Name, Topic};
+
+        use crate::ChannelChange::{Create, Rename};
         self.names_author()
             || matches!(
                 self,
@@ -54,6 +57,7 @@ impl Content {
                     | Self::Invite { .. }
                     | Self::Offer { .. }
                     | Self::Accept
+                    | Self::Channel(Create { .. } | Rename { .. })
                     | Self::Set(Name(_) | Topic(_) | Key { value: Some(_), .. })
             )
     }
@@ -66,7 +70,8 @@ impl Content {
         }
     }
 
-    fn purged_count(&self) -> u32 {
+    /// How many positions it purges.
+    pub fn purged_count(&self) -> u32 {
         let length = |it: &crate::Positions| u32::try_from(it.end.saturating_sub(it.start));
         self.purged().iter().map(|it| length(it).unwrap_or(u32::MAX)).fold(0, u32::saturating_add)
     }
@@ -129,13 +134,14 @@ fn slowed(content: &Content) -> Option<fn(PublicKey, u32) -> Meter> {
 }
 
 impl State {
-    /// Counts `entry` against the rate that holds for it, if any. It is the fold's last check.
+    /// Counts `entry` against the rate that holds for it, if any. It is the fold's last check. A
+    /// channel is `lent` its footing by the group.
     pub(crate) fn meter(
         &mut self,
         entry: &Entry,
         time: Time,
         cited: Option<Facts>,
-        counter: Counter,
+        (counter, lent): (Counter, Option<Footing>),
     ) -> Result<(), Refusal> {
         let (slow_s, author) = (self.settings.rules.slow_s, entry.author);
         let spend = |state: &mut Self, meter, count, most| {
@@ -147,7 +153,7 @@ impl State {
         };
         if slow_s > 0
             && let Some(meter) = slowed(&entry.content)
-            && self.role(&author) == Some(Role::Member)
+            && lent.map_or_else(|| self.role(&author), |it| it.role) == Some(Role::Member)
         {
             return spend(self, meter(author, slow_s), 1, 1).map_err(Refusal::SlowMode);
         }
@@ -156,7 +162,7 @@ impl State {
         {
             return spend(self, Meter::Joins(invite), 1, most).map_err(Refusal::InviteBusy);
         }
-        if !self.judges_by_age(entry) {
+        if !lent.map_or_else(|| self.judges_by_age(entry), |it| it.judges_by_age(entry)) {
             return Ok(());
         }
         let is_recent = cited.is_some_and(|first| time < first.time.saturating_add(RECENT_S));
@@ -178,8 +184,16 @@ impl State {
 
     /// Whether `entry` is a purge that counts if the slot that it [cites](Content::cites) is old.
     pub fn judges_by_age(&self, entry: &Entry) -> bool {
+        let is_guarded = self.settings.rules.guarded;
         matches!(entry.content, Content::Purge { .. })
-            && self.settings.rules.guarded
-            && self.role(&entry.author) == Some(Role::Moderator)
+            && Footing { role: self.role(&entry.author), is_guarded }.judges_by_age(entry)
+    }
+}
+
+impl Footing {
+    fn judges_by_age(self, entry: &Entry) -> bool {
+        matches!(entry.content, Content::Purge { .. })
+            && self.is_guarded
+            && self.role == Some(Role::Moderator)
     }
 }

@@ -170,6 +170,7 @@ impl Settings {
                 settings.full_since = full_since(*history);
                 settings.rules = rules;
             }),
+            Content::BeginChannel(history) => changed(&|it| it.full_since = full_since(*history)),
             Content::Seal { .. } => changed(&|settings| settings.seal = Some(position)),
             Content::Upgrade => {
                 changed(&|settings| settings.format = self.format.saturating_add(1))

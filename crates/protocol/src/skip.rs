@@ -27,7 +27,7 @@ pub struct Skip {
     pub last: Last,
     /// The parts of the state root that they change, all told. A relay that does not know the roots
     /// before them lists others too.
-    #[serde(deserialize_with = "bounded::list::<4, _, _>")]
+    #[serde(deserialize_with = "bounded::list::<{ RootChange::KINDS }, _, _>")]
     pub changes: Vec<RootChange>,
 }
 

@@ -11,6 +11,7 @@ use crate::{
 
 /// What cannot be recomputed of one position.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub enum Slot {
     /// A commit with its entry.
     Full {
@@ -29,6 +30,9 @@ pub enum Slot {
         author: Hash,
         /// Its entry hash.
         entry: Hash,
+        /// Only in a channel, whose commits change its [citation](crate::Roots::citation).
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        changes: Vec<RootChange>,
         /// The position of a purge that covers it.
         purge: u64,
     },
@@ -43,6 +47,70 @@ pub enum Slot {
         /// The position of a purge that covers it.
         purge: u64,
     },
+}
+
+/// A [`Slot`] as it is encoded. A withheld one with changes has a variant of its own.
+#[derive(Serialize, Deserialize)]
+enum Packed<E, Changes> {
+    Full(Time, E, Changes),
+    Withheld(Time, Hash, Hash, u64),
+    Stripped(Time, E, Changes, u64),
+    WithheldChanging(Time, Hash, Hash, Changes, u64),
+}
+
+impl Slot {
+    fn packed(&self) -> Packed<&Entry, &[RootChange]> {
+        match *self {
+            Self::Full { time, ref entry, ref changes } => Packed::Full(time, entry, changes),
+            Self::Withheld { time, author, entry, ref changes, purge } => {
+                match changes.is_empty() {
+                    true => Packed::Withheld(time, author, entry, purge),
+                    false => Packed::WithheldChanging(time, author, entry, changes, purge),
+                }
+            }
+            Self::Stripped { time, ref entry, ref changes, purge } => {
+                Packed::Stripped(time, entry, changes, purge)
+            }
+        }
+    }
+
+    fn unpacked(packed: Packed<Entry, Vec<RootChange>>) -> Self {
+        match packed {
+            Packed::Full(time, entry, changes) => Self::Full { time, entry, changes },
+            Packed::Withheld(time, author, entry, purge) => {
+                Self::Withheld { time, author, entry, changes: Vec::new(), purge }
+            }
+            Packed::Stripped(time, entry, changes, purge) => {
+                Self::Stripped { time, entry, changes, purge }
+            }
+            Packed::WithheldChanging(time, author, entry, changes, purge) => {
+                Self::Withheld { time, author, entry, changes, purge }
+            }
+        }
+    }
+}
+
+impl Serialize for Slot {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match serializer.is_human_readable() {
+            true => Self::serialize(self, serializer),
+            false => self.packed().serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Slot {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            return Self::deserialize(deserializer);
+        }
+        match Packed::<Entry, Vec<RootChange>>::deserialize(deserializer)? {
+            Packed::WithheldChanging(.., changes, _) if changes.is_empty() => {
+                Err(serde::de::Error::custom("a slot has one encoding"))
+            }
+            packed => Ok(Self::unpacked(packed)),
+        }
+    }
 }
 
 /// All that the fold needs of a message whose form is right.
@@ -77,8 +145,9 @@ impl Slot {
     /// The parts of the state root that it changed.
     pub fn changes(&self) -> &[RootChange] {
         match self {
-            Self::Full { changes, .. } | Self::Stripped { changes, .. } => changes,
-            Self::Withheld { .. } => &[],
+            Self::Full { changes, .. }
+            | Self::Withheld { changes, .. }
+            | Self::Stripped { changes, .. } => changes,
         }
     }
 
@@ -115,6 +184,7 @@ impl Slot {
             time: self.time(),
             author: hashes.author,
             entry: hashes.entry,
+            changes: self.changes().to_vec(),
             purge,
         })
     }
@@ -128,7 +198,8 @@ impl Slot {
     /// The time of a well-formed encoded slot, if it holds a message or is withheld. Cheaper than
     /// decoding it.
     pub fn message_time(encoded: &[u8]) -> Option<Time> {
-        let is_message = encoded.first() == Some(&WITHHELD) || holds(encoded, MESSAGE);
+        let is_message = matches!(encoded.first(), Some(&(WITHHELD | WITHHELD_CHANGING)))
+            || holds(encoded, MESSAGE);
         time_of(encoded).filter(|_| is_message)
     }
 
@@ -175,7 +246,9 @@ impl Slot {
 
     /// The purge that an encoded slot names, if any. Cheaper than decoding it.
     pub fn purge_of(encoded: &[u8]) -> Option<u64> {
-        let purge = encoded.last_chunk().filter(|_| matches!(encoded[0], WITHHELD | STRIPPED))?;
+        let purge = encoded
+            .last_chunk()
+            .filter(|_| matches!(encoded[0], WITHHELD | STRIPPED | WITHHELD_CHANGING))?;
         Some(u64::from_le_bytes(*purge))
     }
 }
@@ -183,6 +256,7 @@ impl Slot {
 /// Variants of [`Slot`].
 const WITHHELD: u8 = 1;
 const STRIPPED: u8 = 2;
+const WITHHELD_CHANGING: u8 = 3;
 /// After the slot's variant and time.
 const ENTRY_OFFSET: usize = 1 + 4;
 /// After the entry's version.
@@ -256,6 +330,16 @@ impl Slots {
     pub fn warranted(&self) -> impl Iterator<Item = Entry> {
         let purges = self.encoded().filter(|slot| holds(slot, PURGE) || holds(slot, EXPIRE));
         purges.filter_map(|slot| decode::<Slot>(slot).ok()?.entry().cloned())
+    }
+
+    /// The last [citation](crate::Roots::citation) that any of a channel's slots makes, or 0.
+    pub fn last_citation(&self) -> u64 {
+        let cites = |change: &RootChange| match change {
+            RootChange::Citation(size) => Some(*size),
+            _ => None,
+        };
+        let slots = Vec::from_iter(self.encoded()).into_iter().rev().flat_map(decode::<Slot>);
+        slots.into_iter().find_map(|slot| slot.changes().iter().find_map(cites)).unwrap_or(0)
     }
 
     /// Stands for these bytes between servers.

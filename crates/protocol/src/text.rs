@@ -6,6 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::ChannelChange::{Create, Rename};
 use crate::{
     Content, Entry, FORMAT_3, Hash, Member, Profile, Salt, SecretKey, Setting, Settings, Tag,
     Tagged, hash,
@@ -21,13 +22,13 @@ pub enum Cover {
 }
 
 impl Cover {
-    fn strip(&mut self, text: &mut String) {
+    pub(crate) fn strip(&mut self, text: &mut String) {
         if let Self::Salt(salt) = *self {
             *self = Self::Hash(hash(Tag::Text, &(salt, std::mem::take(text))));
         }
     }
 
-    fn is_stripped(self) -> bool {
+    pub(crate) fn is_stripped(self) -> bool {
         matches!(self, Self::Hash(_))
     }
 }
@@ -51,6 +52,7 @@ macro_rules! texts {
             Content::Join { profile: Profile { name, .. }, .. }
             | Content::SetProfile(Profile { name, .. })
             | Content::SetName(name)
+            | Content::Channel(Create { name, .. } | Rename { name, .. })
             | Content::Set(Setting::Name(name) | Setting::Topic(name)) => [Some(name), None],
             _ => [None, None],
         }
@@ -69,7 +71,7 @@ impl Content {
 
     /// Whether it sets its author's name.
     pub fn names_author(&self) -> bool {
-        !matches!(self, Self::Set(_)) && texts!(self).next().is_some()
+        !matches!(self, Self::Set(_) | Self::Channel(_)) && texts!(self).next().is_some()
     }
 
     /// The positions that this purge names one by one. A name that is in use goes only so: a purge
@@ -135,7 +137,7 @@ impl Entry {
         Some(entry)
     }
 
-    /// That of the stream's name or topic, if this entry sets one at `position`.
+    /// That of the stream's name or topic, or of a channel's name, if this entry sets one at `position`.
     pub(crate) fn setting_naming(&self, position: u64) -> Option<Naming> {
         Some(Naming { position, cover: (*self.annex.covers.first()?)? })
     }

@@ -34,6 +34,9 @@ impl Opening {
         let (mut is_seal, mut counts) = (false, Counts(self.messages));
         if let Some(time) = Slot::message_time(encoded) {
             (self.time, counts) = (time, counts.after(None));
+            if self.roots.citation > 0 {
+                self.roots = self.roots.with(crate::decode::<Slot>(encoded)?.changes());
+            }
         } else if let Some((time, changes)) = Slot::join_changes(encoded) {
             self.time = time;
             self.roots = self.roots.with(&crate::decode::<Vec<_>>(changes)?);
@@ -150,20 +153,18 @@ impl Tip {
         if slot.time() < self.time {
             return Err(LinkFault::Time);
         }
+        if !self.can_take(slot) {
+            return Err(LinkFault::Roots);
+        }
         match slot {
-            Slot::Withheld { entry, .. } => {
-                Ok((self.push(slot.facts(), (None, *entry), &[]), None))
+            Slot::Withheld { entry, changes, .. } => {
+                Ok((self.push(slot.facts(), (None, *entry), changes), None))
             }
             Slot::Full { time, entry, changes } | Slot::Stripped { time, entry, changes, .. } => {
                 if entry.is_stripped() != slot.purge().is_some() {
                     return Err(LinkFault::Text);
                 }
                 let class = entry.content.class();
-                let possible = changes.is_empty()
-                    || class != Class::Message && self.roots.can_change_by(changes);
-                if !possible {
-                    return Err(LinkFault::Roots);
-                }
                 let hashes = match encoded.map(|slot| Slot::entry_within(slot, changes)) {
                     Some(encoded) => entry.hashes_of(encoded, self.group, self.stream),
                     None => entry.hashes(self.group, self.stream),
@@ -172,6 +173,15 @@ impl Tip {
                 Ok((self.push(facts, (Some(entry), hashes.entry), changes), Some(hashes)))
             }
         }
+    }
+
+    /// Whether `slot` lists only changes that it can make.
+    fn can_take(&self, slot: &Slot) -> bool {
+        let changes = slot.changes();
+        let is_message = || slot.entry().is_none_or(|it| it.content.class() == Class::Message);
+        let is_cited =
+            || self.stream.is_channel() && changes.iter().all(RootChange::may_come_with_message);
+        changes.is_empty() || (!is_message() || is_cited()) && self.roots.can_change_by(changes)
     }
 
     /// Moves past `skip`. After an error it may be left in between.
@@ -243,7 +253,12 @@ impl Tip {
         self.stream
     }
 
-    /// Whether the stream is not a circle.
+    /// Whether the stream is neither the group-wide one nor a channel.
+    pub fn is_circle(&self) -> bool {
+        !self.is_group_wide() && !self.stream.is_channel()
+    }
+
+    /// Whether the stream is the group's own.
     pub fn is_group_wide(&self) -> bool {
         self.stream == self.group.stream()
     }

@@ -164,6 +164,8 @@ pub struct Due {
     may_be_guarded: bool,
     /// In a marked circle. An older one may have an heir whose grounds were lost with a torn copy.
     pub(crate) for_heirs: bool,
+    /// The group-wide stream gives every right but a retention.
+    pub(crate) is_channel: bool,
 }
 
 impl Due {
@@ -179,7 +181,8 @@ impl Due {
 
     /// In a tail's frame, which readers of every floor share.
     pub fn in_tail(group: GroupId, stream: StreamId) -> Self {
-        let is_circle = stream != group.stream();
+        let is_channel = stream.is_channel();
+        let is_circle = stream != group.stream() && !is_channel;
         let is_shown = !is_circle || marked(&stream.0).is_some();
         let for_heirs = is_circle && is_shown;
         Self {
@@ -188,6 +191,7 @@ impl Due {
             for_floor: false,
             may_be_guarded: is_shown,
             for_heirs,
+            is_channel,
         }
     }
 
@@ -196,9 +200,13 @@ impl Due {
         self.for_heirs
     }
 
-    /// Those of `warrants` that are of the group-wide stream, as all before a circle's creation are,
-    /// and the stream's own.
+    /// Those of `warrants` that are of the group-wide stream, as all before a circle's creation or a
+    /// channel's first retention are, and the stream's own.
     pub fn parts(self, warrants: &[Entry]) -> (&[Entry], &[Entry]) {
+        if self.is_channel {
+            let is_own = |it: &Entry| matches!(it.content, Content::Set(Setting::RetentionS(_)));
+            return warrants.split_at(warrants.iter().position(is_own).unwrap_or(warrants.len()));
+        }
         let creation = warrants.iter().position(|it| matches!(it.content, Content::Create { .. }));
         warrants.split_at(creation.filter(|_| self.for_heirs).unwrap_or(0))
     }

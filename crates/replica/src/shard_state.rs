@@ -274,6 +274,9 @@ fn wake_tails(hubs: &Hubs<TenureId>, fanout: &Fanout, view: &View, changes: &Cha
     for (id, user) in &changes.readers {
         hubs.get(id).inspect(|hub| hub.grant(*user, None, &mut wakes));
     }
+    for (id, user, position) in &changes.removed {
+        hubs.get(id).inspect(|hub| hub.shut_out(*user, *position, &mut wakes));
+    }
     fanout.wake_paced(wakes);
     let mut last: Option<(TenureId, Option<Arc<Hub>>)> = None;
     for (id, stream) in &changes.streams {

@@ -45,6 +45,8 @@ pub enum Action {
     PassOwnership,
     /// Half of all `Set`s. Sets a rule, or pauses or rates an invite to a circle.
     Moderate,
+    /// Creates, renames or archives one. Only in runs with channels.
+    Channel,
 }
 
 pub const ACTIONS: &[(Action, u64)] = {
@@ -156,6 +158,9 @@ impl<'a> Actor<'a> {
             Action::Add => self.add(stream).await,
             Action::JoinCircle => self.join_circle().await,
             Action::CreateCircle => self.create_circle().await,
+            Action::Channel => {
+                self.submit(vec![self.cast.sign_channel(self.guild, handle).await?]).await
+            }
             Action::InviteToCircle => {
                 let link =
                     handle.invite(&[stream], FOR_GOOD, dice.pick(&[None, Some(1), Some(2)])).await;

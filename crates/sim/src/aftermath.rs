@@ -15,14 +15,18 @@ use crate::{Cast, Rule};
 /// Beyond a tenth of the retention. It is what a replica gets to serve again.
 const EXPIRY_LATE_S_MAX: Time = 60;
 
-/// A stream's `commits`, from the first, pass an auditor's replay.
-pub fn replays(chain: &Chain, commits: &[Commit]) -> Settled {
-    let Some(first) = commits.first().map(Commit::header) else { return Ok(()) };
+/// A stream's `commits`, from the first, pass an auditor's replay, after that of the group-`wide` one.
+pub fn replays(
+    chain: &Chain,
+    commits: &[Commit],
+    wide: Option<&Ledger>,
+) -> Settled<Option<Ledger>> {
+    let Some(first) = commits.first().map(Commit::header) else { return Ok(None) };
     let (mut ledger, mut owed) =
         (Ledger::start(chain.group(), first.stream, first.tenure), Owed::default());
     let mut step = |commit: &Commit| -> Result<(), ReplayError> {
         let cited = commit.entry().and_then(|it| commits.get(it.content.cites()? as usize));
-        ledger.replay(chain, commit.slot(), cited.map(|it| it.slot().facts()))?;
+        ledger.replay_under((chain, wide), commit.slot(), cited.map(|it| it.slot().facts()))?;
         owed.read(commit.index(), commit.slot())
     };
     commits.iter().try_for_each(|commit| {
@@ -30,7 +34,8 @@ pub fn replays(chain: &Chain, commits: &[Commit]) -> Settled {
         step(commit).map_err(|error| {
             (Rule::Fold, format!("{position} of {stream:.6} does not replay: {error}"))
         })
-    })
+    })?;
+    Ok(Some(ledger))
 }
 
 /// A stream's `commits`, which were read at `now` or later, show no message that is long overdue.

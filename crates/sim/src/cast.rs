@@ -169,6 +169,12 @@ impl Cast {
             let accept = guest.sign(stream, Content::Accept).await?;
             guest.submit(vec![accept]).await?;
         }
+        for _ in 0..if plan.has_channels { crate::channels::AT_FIRST } else { 0 } {
+            guild.handles[0]
+                .submit(vec![self.sign_channel(&guild, &guild.handles[0]).await?])
+                .await?;
+        }
+        guild.handles.iter().for_each(|handle| self.follow_some(&guild, handle));
         Ok(guild)
     }
 

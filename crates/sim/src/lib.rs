@@ -11,6 +11,7 @@ mod actions;
 mod aftermath;
 mod blame;
 mod cast;
+mod channels;
 mod check;
 mod crowd;
 mod delivered;

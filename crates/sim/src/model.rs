@@ -20,10 +20,15 @@ pub struct History {
 pub type Histories = BTreeMap<StreamId, History>;
 
 impl History {
-    pub fn new(group: GroupId, commits: Vec<Commit>) -> Self {
+    /// A channel's rests on the group-`wide` one.
+    pub fn new(group: GroupId, commits: Vec<Commit>, wide: Option<&Self>) -> Self {
         let (mut numbers, nothing) = (Numbers::default(), StartingStream::default());
-        let slots = Vec::from_iter(commits.iter().map(|one| translate::slot(&mut numbers, one)));
-        let model = StreamModel::new(&numbers, &nothing, Some(&slots), &[], Knowledge::default());
+        let [slots, wide] = [&commits[..], wide.map_or(&[], |it| &it.commits)]
+            .map(|all| Vec::from_iter(all.iter().map(|one| translate::slot(&mut numbers, one))));
+        let [mut model, wide] = [&slots, &wide].map(|slots| {
+            StreamModel::new(&numbers, &nothing, Some(slots), &[], Knowledge::default())
+        });
+        model.rest_on(&wide, wide.users());
         let purged_by = (0..model.length()).map(|position| model.purged_by(position)).collect();
         let stays = (0..).zip(&numbers.users).map(|(user, key)| (*key, model.stays(user).into()));
         Self { group, commits, purged_by, stays: stays.collect() }

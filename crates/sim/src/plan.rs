@@ -24,6 +24,8 @@ pub struct Plan {
     pub users: usize,
     /// Circles that each group starts with.
     pub circles: usize,
+    /// Whether groups have channels.
+    pub has_channels: bool,
     /// Messages that each group starts with. With any, the logs are trimmed before the first fault.
     pub past_messages: usize,
     pub length: Duration,
@@ -65,6 +67,7 @@ impl Plan {
             groups,
             users: 3 + dice.index(4),
             circles: if dice.one_in(25) { 20 + dice.index(60) } else { dice.index(4) },
+            has_channels: false,
             past_messages: dice.weighted(&[(0, 10), (10, 6), (150, 7), (1100, 1)]),
             length: ms(dice.weighted(&[(4000, 4), (10_000, 3), (24_000, 1)]) + dice.within(0..4000)),
             action_gap_ms: dice.pick(&[600, 1200, 2400]) * groups as u64,
@@ -109,6 +112,11 @@ impl Plan {
     pub fn focus_on(&mut self, name: &str) {
         if name == "Fronts" {
             return self.fronts = 2;
+        }
+        if name == "Channels" {
+            self.actions.push((Action::Channel, 4));
+            (self.has_channels, self.circles) = (true, self.circles.min(2));
+            return;
         }
         let is_it = |choice: &dyn Debug| format!("{choice:?}") == name;
         (self.circles, self.action_gap_ms) = (self.circles.clamp(1, 3), 600);

@@ -123,7 +123,7 @@ impl Record {
                 stream: numbers.stream(id, *stream),
                 author: numbers.number(&entry.author),
                 motive: Motive::Control,
-                fact: translate::fact(numbers, Some(entry)),
+                fact: translate::fact(numbers, *stream, Some(entry)),
                 entry: long_digest(&entry.hashes(id, *stream).entry.0),
                 message_bytes: 0,
                 scheduled: sent,

@@ -155,8 +155,12 @@ async fn play(cast: &Arc<Cast>) -> Result<(), (Rule, String)> {
     tally::count(cast, &histories, &chains);
     ended?;
     for chain in &chains {
-        for history in histories.values().filter(|it| it.group == chain.group()) {
-            aftermath::replays(chain, &history.commits)?;
+        let wide = histories.get(&chain.group().stream()).map_or(&[][..], |it| &it.commits);
+        let wide = aftermath::replays(chain, wide, None)?;
+        for (stream, history) in histories.iter().filter(|it| it.1.group == chain.group()) {
+            if *stream != chain.group().stream() {
+                aftermath::replays(chain, &history.commits, wide.as_ref())?;
+            }
             aftermath::has_expired(&history.commits, read_at)?;
         }
     }

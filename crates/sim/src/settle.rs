@@ -106,7 +106,7 @@ pub async fn users(cast: &Cast, tails: &BTreeMap<(usize, usize), Progress>) -> S
         for (stream, keeper) in streams {
             let sent = match Actor::new(cast, group, keeper).send(stream, 1, 0).await {
                 // Its creation never arrived. The checker knows whether that is so.
-                Err(Error::Refused(Refusal::NoAccess)) => Ok(()),
+                Err(Error::Refused(Refusal::NoAccess | Refusal::Archived)) => Ok(()),
                 sent => sent,
             };
             works(cast, &guild.handles[keeper], "write", sent)?;
@@ -151,7 +151,8 @@ pub async fn histories(cast: &Cast) -> Settled<(Histories, Vec<Arc<Chain>>)> {
                 let commits = read_whole(cast, &handle, stream).await;
                 let commits = works(cast, &handle, &format!("read from {address}"), commits)?;
                 if !commits.is_empty() {
-                    histories.insert(stream, History::new(guild.id, commits));
+                    let wide = histories.get(&guild.id.stream()).filter(|_| stream.is_channel());
+                    histories.insert(stream, History::new(guild.id, commits, wide));
                 }
             }
         }

@@ -40,6 +40,7 @@ pub async fn run(cast: Arc<Cast>, group: usize, user: usize, progress: Progress)
         if dice.one_in(3) {
             app.handle = app.handle.client().restore(app.handle.state());
         }
+        cast.follow_some(&cast.groups[group], &app.handle);
         let mode =
             dice.weighted(&[(TailMode::Full, 3), (TailMode::Messages, 1), (TailMode::Heads, 1)]);
         let view = View { first_screen: dice.pick(&[0, 5, 50]), streams: None, tail: Some(mode) };

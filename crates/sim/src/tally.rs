@@ -16,6 +16,7 @@ pub fn count(cast: &Cast, histories: &Histories, chains: &[Arc<Chain>]) {
     for entry in histories.values().flat_map(|history| &history.commits).filter_map(Commit::entry) {
         match entry.content {
             Content::Expire { .. } => record.count("history: retention purges"),
+            Content::BeginChannel(_) => record.count("history: channels"),
             Content::HandoffAborted { .. } => record.count("handoff: aborted after a copy"),
             Content::Message { .. } if entry.author == cast.adversary.dupe.public() => {
                 record.count("dupe: wrote a message");

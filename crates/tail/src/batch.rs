@@ -160,6 +160,17 @@ impl Batch {
         self.runs.iter().filter_map(|run| Some((run.positions.clone(), run.slots.as_ref()?)))
     }
 
+    /// Its first commit from `from` on that cites the group-wide one at `index`, or else its end.
+    pub fn first_citing(&self, from: u64, index: u64) -> u64 {
+        let mut roots = *self.tip.roots();
+        let mut slots = self.runs().flat_map(|(positions, slots)| positions.zip(slots.iter()));
+        let cites = |(_, slot): &(u64, Result<Slot, _>)| {
+            roots = roots.with(slot.as_ref().map_or(&[], Slot::changes));
+            roots.citation > index
+        };
+        slots.find(cites).map_or(self.end, |(position, _)| position).max(from)
+    }
+
     /// Whether it holds the slot of every commit.
     pub fn is_whole(&self) -> bool {
         self.runs.iter().all(|run| run.slots.is_some())

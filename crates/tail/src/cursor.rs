@@ -16,7 +16,7 @@ pub(crate) struct Cursor {
     pub granted_size: u64,
     /// Where the feed ended when the reader lost the stream.
     pub revoked_at: Option<u64>,
-    mode: TailMode,
+    pub mode: TailMode,
     listener: Arc<Listener>,
     /// All before this is to be sent, although the feed would hold it back.
     hastened_to: u64,

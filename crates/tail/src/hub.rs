@@ -185,6 +185,14 @@ impl Hub {
         }
     }
 
+    /// Ends the reads of `user` in channels, whose feeds will show nothing of the removal at `position`.
+    pub fn shut_out(&self, user: PublicKey, position: u64, wakes: &mut Wakes) {
+        for listener in self.state.lock().listeners_of(user) {
+            listener.inbox.lock().removed.insert(user, position);
+            wakes.add(listener);
+        }
+    }
+
     /// Ends every present reader after what the feeds hold. Later ones start afresh.
     pub fn end(&self, ending: Ending) {
         let mut state = self.state.lock();

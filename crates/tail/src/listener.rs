@@ -63,6 +63,9 @@ pub(crate) struct Listener {
 pub(crate) struct Inbox {
     /// Readers whose access may have changed. `None` is for the source to say.
     pub access: BTreeMap<PublicKey, Option<Access>>,
+    /// At an authority: readers who are out of the group, and so of its channels, each with the
+    /// commit that removed them. They hear of it before any later commit is in a feed.
+    pub removed: BTreeMap<PublicKey, u64>,
     /// For a tail: its user is asked to have the authority sign this.
     pub check: Option<Attestation>,
     /// For a tail: the streams that it still reads.

@@ -139,6 +139,11 @@ impl Stretch {
         self.removals.range((user, 0)..=(user, u64::MAX)).next().map(|(_, position)| *position)
     }
 
+    /// See [`Batch::first_citing`]. It looks only at the first.
+    pub fn first_citing(&self, index: u64) -> u64 {
+        self.batches[0].first_citing(self.start, index)
+    }
+
     fn last(&self) -> &Batch {
         &self.batches[self.batches.len() - 1]
     }

@@ -15,3 +15,14 @@ pub struct Grant {
     /// past it could miss their removal.
     pub size: u64,
 }
+
+impl Grant {
+    /// In place of a stream: every channel of the group. Its numbers are the group-wide stream's. The
+    /// floor is the member's join, and `joined` is that or their last change of key or demotion.
+    pub const CHANNELS: StreamId = StreamId([0xff; 32]);
+
+    /// The stream whose grant covers `stream`.
+    pub fn covering(stream: StreamId) -> StreamId {
+        if stream.is_channel() { Self::CHANNELS } else { stream }
+    }
+}

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use guildhall_protocol::limits::CHANNELS_MAX;
 use guildhall_protocol::{Positions, PublicKey, StreamId};
 
 use crate::Grant;
@@ -109,6 +110,21 @@ impl Subscriptions {
         self.readers.get(user).into_iter().flatten().map(|grant| grant.stream)
     }
 
+    /// All the grants of `user`.
+    pub fn grants_of(&self, user: &PublicKey) -> &[Grant] {
+        self.readers.get(user).map_or(&[], |grants| grants)
+    }
+
+    /// The lowest floor that a reader has in the grant that covers `stream`, and that reader.
+    pub fn first_reader(&self, stream: StreamId) -> Option<(u64, PublicKey)> {
+        self.floors.get(&Grant::covering(stream))?.first().copied()
+    }
+
+    /// The channels that are followed.
+    pub fn channels(&self) -> impl Iterator<Item = StreamId> {
+        self.flows.keys().copied().filter(StreamId::is_channel)
+    }
+
     /// Follows `stream` from `from`, which is not past its end, or follows it afresh.
     ///
     /// A grant ends when its removal is sent, and this may pass over one. So each of the stream's
@@ -150,7 +166,8 @@ impl Subscriptions {
 
     /// Whether the home follows too many streams that it has no reader in.
     pub fn is_over_limit(&self) -> bool {
-        !self.is_trusted && self.followed > 2 * self.floors.len() + UNGRANTED_MAX
+        let channels = self.first_reader(Grant::CHANNELS).map_or(0, |_| CHANNELS_MAX);
+        !self.is_trusted && self.followed > 2 * self.floors.len() + channels + UNGRANTED_MAX
     }
 
     /// Stops following `stream`.
@@ -163,7 +180,9 @@ impl Subscriptions {
     pub fn cursor(&self, stream: StreamId) -> Option<Cursor> {
         let Flow { sent, early, is_light, .. } = self.flows.get(&stream)?;
         let is_free = self.is_trusted || early.is_some();
-        let floor = if is_free { 0 } else { self.floors.get(&stream)?.first()?.0 };
+        let floor = if is_free { 0 } else { self.first_reader(stream)?.0 };
+        // A channel's is found by its commits' citations.
+        let floor = if stream.is_channel() { 0 } else { floor };
         Some(Cursor {
             position: sent.end.max(floor),
             needs_opening: sent.is_empty() || sent.end < floor,

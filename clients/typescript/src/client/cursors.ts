@@ -153,6 +153,12 @@ export class GroupCursors {
     [this.kept, this.isCleared] = [new Cursors(), true];
   }
 
+  /** Keeps the cursor of `stream` as that of one which the user has left. An open session does so in its turn. */
+  leave(stream: Hash): void {
+    const cursor = this.kept.get(stream);
+    if (cursor) this.kept.set(stream, left(cursor));
+  }
+
   /** Has `stream` delivered again from `position`, and to a full session what a light one skipped from `commits`. */
   rewind(stream: Hash, position: bigint, commits = position): void {
     this.rewinds.set(stream, rewound(this.rewinds.get(stream), position, commits) ?? { commits, messages: position });

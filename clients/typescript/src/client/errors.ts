@@ -44,6 +44,7 @@ const BY_RULE: Partial<Record<Refusal, string>> = {
   InvitePaused: "the invite is paused; try again later, or ask a moderator",
   InviteBusy: "the invite has admitted all that it may for now; try again in a minute",
   NeedsPhrase: "this takes the owner's recovery phrase; restore this device from the phrase, and give it",
+  Archived: "the channel is archived",
   GroupClosed: "the group's owner has closed it; members can still read it, retract what they wrote, and leave",
 };
 

@@ -1,5 +1,7 @@
+import { isChannel } from "../rules/channels.js";
 import { hash } from "../rules/hashes.js";
 import { SecretKey } from "../rules/keys.js";
+import { LIMITS } from "../rules/limits.js";
 import type { InviteLink } from "../rules/link.js";
 import type { Row } from "../rules/map.js";
 import { type Marker, mergeMarkers, prefixOf } from "../rules/markers.js";
@@ -125,6 +127,7 @@ export class Group extends OwnerCalls {
     reader.restore(saved);
     group.parts.requester.losses.merge(null, saved.losses);
     cursors.merge(saved);
+    for (const [stream] of saved.cursors) if (isChannel(stream)) reader.channels.add(stream);
     group.parts.requester.record.merge(saved.record);
     group.markers = saved.markers;
     return group;
@@ -259,6 +262,29 @@ export class Group extends OwnerCalls {
     return this.follow(view, []);
   }
 
+  /** The channels that sessions and snapshots include. Any channel can be paged and written without that. */
+  get followed(): ReadonlySet<Hash> {
+    return this.parts.reader.channels;
+  }
+
+  /** Adds to `followed`. An open session goes on with a new snapshot. It is saved once a session has had the channel. */
+  followChannel(channel: Hash): void {
+    const { channels } = this.parts.reader;
+    encode(Hash, channel);
+    if (!isChannel(channel)) throw new Refused("Misplaced");
+    if (channels.has(channel)) return;
+    if (channels.size >= LIMITS.channels) throw new Refused("TooLarge");
+    channels.add(channel);
+    this.parts.renew?.();
+  }
+
+  /** Undoes `followChannel`. An open session tells it as `StreamRemoved`. */
+  unfollowChannel(channel: Hash): void {
+    if (!this.parts.reader.channels.delete(channel)) return;
+    this.parts.cursors.leave(channel);
+    this.parts.renew?.();
+  }
+
   /** Moves each stream's read marker past all that has been delivered, as for a state that was saved before there were markers. */
   markDeliveredRead(): void {
     const { cursors } = this.parts.cursors.saved();
@@ -307,7 +333,7 @@ export class Group extends OwnerCalls {
    */
   async members(stream: Hash, users: readonly Key[]): Promise<Map<Key, Placed<Member>>> {
     for (const user of users) encode(Key, user);
-    return this.parts.reader.members(stream, users, never());
+    return this.parts.reader.members(isChannel(stream) ? this.id : stream, users, never());
   }
 
   /** Every row of a map. Each page of it is proven complete under the head of its moment. */

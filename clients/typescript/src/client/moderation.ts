@@ -6,6 +6,7 @@ import { isAuthorsText, purgesOf } from "../rules/moderation.js";
 import { hasLastingText } from "../rules/text.js";
 import type { Addressed, Content, Entry } from "../wire/entries.js";
 import type { Hash, Key } from "../wire/state.js";
+import { allStreams, listChannels } from "./channels.js";
 import { errorForEntry, Refused } from "./errors.js";
 import type { Group } from "./group.js";
 
@@ -42,7 +43,7 @@ export async function raiders(group: Group, raid: Raid): Promise<Map<Key, { name
 
 /**
  * Pauses the invite, bans its raiders, and purges their messages and names since that time. For a raid on the group it
- * also purges in each of the user's circles but the `unmoderated`. It goes on past a refusal, and names the raiders
+ * also purges in every channel, and in each of the user's circles but the `unmoderated`. It goes on past a refusal, and names the raiders
  * who are `unbanned`, the streams that are `unpurged`, and the commits whose text is `lasting`.
  * After an error it can be repeated.
  */
@@ -70,10 +71,9 @@ export async function clearRaid(
     new Set(found.keys()),
     { banned: bans.length - unbanned.length, purged: 0, unmoderated: [] as Hash[], lasting: [] as [Hash, bigint][] },
   ];
-  for (const { state, member } of (await group.snapshot()).streams) {
-    const { stream } = state.head;
+  for (const [stream, role] of await allStreams(group)) {
     if (raid.stream !== group.id && raid.stream !== stream) continue;
-    if (member.role === "Member") cleared.unmoderated.push(stream);
+    if (role === "Member") cleared.unmoderated.push(stream);
     else {
       const { count, lasting } = await purgeTexts(group, stream, authors, raid.since, () => unpurged.add(stream));
       [cleared.purged, cleared.lasting] = [cleared.purged + count, [...cleared.lasting, ...lasting]];
@@ -82,9 +82,12 @@ export async function clearRaid(
   return { ...cleared, unbanned, unpurged: [...unpurged] };
 }
 
-/** Purges the messages and names of `authors` from the time `since` and the user's floor on, and says how many. It removes the application keys that they set last. */
+/** Purges the messages and names of `authors` from the time `since` and the user's floor on, and says how many. It removes the application keys that they set last. For the group-wide stream it does so in every channel too. */
 export async function purgeAuthors(group: Group, stream: Hash, authors: ReadonlySet<Key>, since = 0): Promise<number> {
-  return (await purgeTexts(group, stream, authors, since)).count;
+  let count = 0;
+  for (const each of [stream, ...(stream === group.id ? (await listChannels(group)).keys() : [])])
+    count += (await purgeTexts(group, each, authors, since)).count;
+  return count;
 }
 
 async function purgeTexts(

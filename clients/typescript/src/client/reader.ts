@@ -1,6 +1,7 @@
 // Snapshots, pages and listings, each checked against the heads that the user already holds.
 
 import { check, Lie } from "../lie.js";
+import { isChannel } from "../rules/channels.js";
 import { hash } from "../rules/hashes.js";
 import { randomHex } from "../rules/keys.js";
 import { LIMITS } from "../rules/limits.js";
@@ -40,7 +41,7 @@ const LISTING_ROWS = 1000;
 
 const NO_SLOTS = newest(0);
 
-export type Opening = Omit<Extract<Operation, { kind: "Open" }>, "kind" | "wants" | "home"> & {
+export type Opening = Omit<Extract<Operation, { kind: "Open" }>, "kind" | "wants" | "home" | "channels"> & {
   /** Streams that the user may be in, beyond those whose head is held. */
   readonly expected: readonly Hash[];
   windowOf(stream: Hash): Window;
@@ -58,8 +59,12 @@ export class GroupReader {
    * their heads are neither saved nor kept once hidden.
    */
   private readonly unasked = new Set<Hash>();
+  /** The channels that each open asks for. */
+  readonly channels = new Set<Hash>();
   /** For each stream whose floor has been checked, the user's admission. */
   private readonly admitted = new Map<Hash, bigint>();
+  /** The user's admission to the group, if that is known well enough for their floors in channels. */
+  private ownJoin: bigint | null = null;
   /** The receipts that another process saved. */
   private readonly merged = new WeakSet<Held>();
   /** How often a false history has been given up. */
@@ -149,9 +154,10 @@ export class GroupReader {
 
   /** One request. Receipts are not checked. */
   private snapshotOf({ expected, windowOf, joins, tail }: Opening, terms: Terms): Promise<Won<Reply<Snapshot>>> {
-    const streams = () => [...new Set([...this.heads.keys(), ...expected])];
-    const wants = () => streams().map((stream) => this.want(stream, windowOf(stream)));
-    return this.snapshot(() => ({ kind: "Open", joins, wants: wants(), tail, home: null }), terms);
+    const channels = [...this.channels].sort().map((channel) => [channel, tail ?? "Full"] as const);
+    const own = () => [...new Set([...this.heads.keys(), ...expected])].filter((stream) => !isChannel(stream));
+    const wants = () => [...own(), ...channels.map(([id]) => id)].map((stream) => this.want(stream, windowOf(stream)));
+    return this.snapshot(() => ({ kind: "Open", joins, wants: wants(), tail, home: null, channels }), terms);
   }
 
   /**
@@ -180,6 +186,12 @@ export class GroupReader {
     const won = await this.snapshotOf(opening, terms);
     recallReturns(this.requester.record, won.value.chain.group, won.value.answer);
     const { answer, breaks } = won.value;
+    const [wide] = answer.streams;
+    // A join that this request has made can be only as late as its answer.
+    const hasJoined = opening.joins.some(
+      ({ stream }, at) => stream === wide?.state.head.stream && !answer.refusals[at],
+    );
+    if (wide && hasJoined && breaks === this.requester.breaks) this.ownJoin = wide.admission;
     for (const view of answer.streams) {
       const { stream } = view.state.head;
       try {
@@ -187,7 +199,7 @@ export class GroupReader {
         await this.checkReceipts(view, terms.signal);
         // A screen that reaches the floor has the commit there.
         const window = opening.windowOf(stream);
-        if (isForwards(window)) await this.checkFloor(view, breaks, window, terms.signal);
+        if (isForwards(window) || isChannel(stream)) await this.checkFloor(view, breaks, window, terms.signal);
       } catch (error) {
         won.hangUp();
         if (!isNoAccess(error) || (refused.includes(stream) && breaks === this.requester.breaks)) throw error;
@@ -257,11 +269,24 @@ export class GroupReader {
   /** Throws if the view's floor keeps the user from some of `window`, and the commit that it goes by is not their admission. */
   private async checkFloor(view: StreamView, breaks: number, window: Window, signal: AbortSignal): Promise<void> {
     const [{ stream, position }, { floor, joined }] = [view.state.head, view.storedMember];
+    if (isChannel(stream)) {
+      if (floor > windowRange(window, 0n, position + 1n).start) await this.checkAdmission(view, breaks, signal);
+      return;
+    }
     // One that goes back for messages has no start of its own, and if the floor stops it, its page has the commit there.
     if (window.kind === "MessagesBefore" && view.page.length > 0) return;
     if (floor <= windowRange(window, 0n, position + 1n).start || this.admitted.get(stream) === joined) return;
     await admitterTo(view, breaks, this.requester, signal);
     if (breaks === this.requester.breaks) this.admitted.set(stream, joined);
+  }
+
+  /** Throws unless the group-wide commit that a channel's floor goes by is the user's join. */
+  private async checkAdmission({ state, admission }: StreamView, breaks: number, signal: AbortSignal): Promise<void> {
+    if (this.ownJoin === admission) return;
+    const wide = await this.readPage(state.tip.group, { kind: "From", start: admission, count: 1 }, signal);
+    // Only leaving and coming back meanwhile, or a loss, gives them another. The verifier has held that commit to their row.
+    if (wide.admission !== admission || breaks !== this.requester.breaks) throw new Refused("NoAccess");
+    this.ownJoin = admission;
   }
 
   /** Checks receipts of `stream` until there is room for another, and says whether that took any. */
@@ -538,6 +563,7 @@ export class GroupReader {
     const { ledger, losses } = this.requester;
     losses.setAside(old, [...this.heads.values(), ...ledger.receipts.all()]);
     for (const kept of [this.heads, this.unasked, this.admitted, ledger]) kept.clear();
+    this.ownJoin = null;
     // Only `--anyway` gives two branches one number. Their positions are then not to be told apart.
     const left = old.tenures.filter(({ copied, record }) => copied !== null && !next.has(record));
     const shared = left.find(({ loss }) => next.tenures.some((it) => it.loss === loss));
@@ -624,7 +650,8 @@ export class GroupReader {
       for (const head of survivors) receipts.add(head);
       if (rewind !== null) this.cursors.renumber(state.head.stream, rewind);
       // Its head waits for `admit`.
-      if (!hasRoom && state.head.stream !== chain.group && !this.has(state.head.stream)) continue;
+      const isCircle = state.head.stream !== chain.group && !isChannel(state.head.stream);
+      if (!hasRoom && isCircle && !this.has(state.head.stream)) continue;
       const from = held.get(state.head.stream);
       this.hide(state.head.stream, storedMember.floor);
       receipts.trees.set(state.head.stream, state.tip.tree);
@@ -637,7 +664,9 @@ export class GroupReader {
     if (operation.kind === "Open") {
       // Only an open lists all of the user's streams, and so shows which they have left.
       const present = new Set(answer.streams.map(({ state }) => state.head.stream));
-      for (const { stream } of [...held.values(), ...promised]) if (!present.has(stream)) this.hide(stream, LEFT);
+      // A channel that is not followed is still theirs.
+      const isTheirs = (stream: Hash) => present.has(stream) || (isChannel(stream) && present.size > 0);
+      for (const { stream } of [...held.values(), ...promised]) if (!isTheirs(stream)) this.hide(stream, LEFT);
     }
     trim(receipts);
     excerptStatements(receipts, chain);

@@ -245,7 +245,11 @@ export class Requester {
 
   /** An ask that has already expired. Its refusal is the cheapest signed time there is. */
   private timeQuestion(via: Key | null): Question<Answer> {
-    const { ask, request } = this.sign({ kind: "Open", joins: [], wants: [], tail: null, home: null }, via, 0);
+    const { ask, request } = this.sign(
+      { kind: "Open", joins: [], wants: [], tail: null, home: null, channels: [] },
+      via,
+      0,
+    );
     return { request, verify: (chain, frame) => verifyVerdict(chain, ask, frame) };
   }
 

@@ -1,6 +1,7 @@
 // Following a group: one sequence of events across reconnects, renewals and handoffs.
 
 import type { Kind } from "../routing/step.js";
+import { isChannel } from "../rules/channels.js";
 import { shutOutBy } from "../rules/entry.js";
 import { LIMITS } from "../rules/limits.js";
 import { indexOf, lossOf, positionIn } from "../rules/positions.js";
@@ -57,7 +58,7 @@ export type Event =
   | { readonly kind: "Newest"; readonly stream: Hash; readonly commits: readonly Commit[] }
   /** Everything up to the last snapshot has been delivered. */
   | { readonly kind: "CaughtUp" }
-  /** The user has left it, or the next snapshot has it as `disputed`. */
+  /** The user has left it or no longer follows it, or the next snapshot has it as `disputed`. */
   | { readonly kind: "StreamRemoved"; readonly stream: Hash }
   /**
    * The group has gone on from a copy, by a declared loss. Whatever this stream has delivered in `start..end`, if
@@ -101,6 +102,8 @@ export interface GroupParts {
   hastenOutbox(): void;
   /** Those of the open session. */
   spotChecks?: SpotChecks;
+  /** Has the open session take a new snapshot. */
+  renew?(): void;
 }
 
 /** A group's events, for `for await`. Leaving the loop closes it. It ends once the user is in no stream. */
@@ -173,6 +176,7 @@ export class Follower {
     this.spotChecks = new SpotChecks(parts, () => this.wake());
     parts.spotChecks = this.spotChecks;
     this.offers = new OfferWatch(reader, this.closed.signal, () => this.wake());
+    parts.renew = () => this.round.abort();
     reader.tailing = true;
     const close = () => this.close();
     view.signal?.addEventListener("abort", close);
@@ -577,7 +581,8 @@ export class Follower {
         const last = commits.slice(0, commits.indexOf(removal) + 1);
         yield () => this.deliver(this.mode, last, state, start, removal);
         this.spotChecks.noteRemoval(headOfCommit(removal));
-        yield () => this.remove(stream);
+        const channels = stream === directory.group ? [...this.followed.keys()].filter(isChannel) : [];
+        for (const ended of [stream, ...channels]) yield () => this.remove(ended);
       } else if (start <= position) yield () => this.deliver(this.mode, commits, state, start, { stream, position });
     }
   }

@@ -3,6 +3,7 @@
 // A tail's frames are signed for everyone, so they cannot show that a relay is holding some back.
 
 import { TERM_MS } from "../routing/sources.js";
+import { isChannel } from "../rules/channels.js";
 import { LIMITS } from "../rules/limits.js";
 import type { StreamState } from "../verify/snapshot.js";
 import { checkOf, verifyCheck } from "../verify/statement.js";
@@ -122,7 +123,7 @@ export class SpotChecks {
     if (now >= this.due) {
       // Under a long time limit, a check that is held up would never fail.
       if (now - (this.underWay[0]?.began ?? now) > GRACE_MS) this.isAnswered = false;
-      void this.check(signal);
+      void this.check(signal, [...followed.keys()].filter(isChannel));
     }
     return Math.min(this.due - performance.now(), this.owed?.graceMs ?? Infinity, this.receipt?.graceMs ?? Infinity);
   }
@@ -152,7 +153,7 @@ export class SpotChecks {
     return heads.every(isReached) && heads.filter(({ stream }) => followed.has(stream)).length >= followed.size;
   }
 
-  private async check(round: AbortSignal): Promise<void> {
+  private async check(round: AbortSignal, channels: readonly Hash[]): Promise<void> {
     const { reader, requester } = this.parts;
     const check = { began: performance.now(), own: new AbortController() };
     const signal = AbortSignal.any([round, check.own.signal]);
@@ -163,8 +164,8 @@ export class SpotChecks {
     this.earlyAt = this.nextEarly();
     const purpose = this.lapse?.isChecked ? "Check" : "FirstCheck";
     const before = [...reader.heads.values(), ...requester.ledger.receipts.all()];
-    const held = [...reader.heads.values()];
-    const answer = requester.ask(checkOf(held), (chain, ask, frame) => verifyCheck(chain, ask, held, frame), {
+    const held = [...reader.heads.values()].filter(({ stream }) => !isChannel(stream) || channels.includes(stream));
+    const answer = requester.ask(checkOf(held, channels), (chain, ask, frame) => verifyCheck(chain, ask, held, frame), {
       signal,
       purpose,
     });

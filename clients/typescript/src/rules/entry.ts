@@ -1,7 +1,8 @@
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { decode, encode, u64 } from "../wire/bcs.js";
 import { type Addressed, type Annex, type Class, type Content, type Entry, NO_ANNEX } from "../wire/entries.js";
-import { FORMAT_1, FORMAT_3, FORMAT_VERSION, type Hash, type Key, type Policy, ZERO } from "../wire/state.js";
+import { FORMAT_1, FORMAT_3, FORMAT_4, FORMAT_VERSION, type Hash, type Key, type Policy, ZERO } from "../wire/state.js";
+import { belongsInChannel, channelPolicy, isChannel, markedAsChannel } from "./channels.js";
 import { hash } from "./hashes.js";
 import { randomHex, type SecretKey } from "./keys.js";
 import { contentFits, LIMITS } from "./limits.js";
@@ -19,6 +20,13 @@ export function circleOf(group: Hash, entry: Omit<Entry, "signature">): Hash {
   const id = hash.circle(entryDigest(group, ZERO, entry));
   if (entry.version < FORMAT_3 || entry.content.kind !== "Create") return id;
   return marked(id, entry.content.history);
+}
+
+/** The channel that an entry of the group-wide stream creates or changes. */
+export function channelOf(group: Hash, entry: Omit<Entry, "signature">): Hash | null {
+  const change = entry.content.kind === "Channel" ? entry.content.value : null;
+  if (change?.kind !== "Create") return change?.channel ?? null;
+  return markedAsChannel(hash.circle(entryDigest(group, group, entry)), change.history);
 }
 
 export function entryHash(group: Hash, { stream, entry }: Addressed): Hash {
@@ -96,6 +104,7 @@ export function isByAuthority({ kind }: Content): boolean {
     "CertifyAtHome",
     "Standby",
     "Missing",
+    "BeginChannel",
   ].includes(kind);
 }
 
@@ -119,6 +128,7 @@ export function removedBy({ author, content }: Entry): Key | null {
 
 function isInFormat({ version, content, annex }: Entry): boolean {
   const { kind } = content;
+  if (kind === "Channel" || kind === "BeginChannel") return version >= FORMAT_4;
   if (annex.turn === null && version >= FORMAT_3 && takesTurn(content)) return false;
   if (
     version < FORMAT_3 &&
@@ -156,6 +166,9 @@ export function isWellFormed(group: Hash, entry: Entry, at: { stream: Hash; posi
   if (!isInFormat(entry) || !coversFit(entry) || !signerFits(entry) || !contentFits(content, entry.version))
     return false;
   if (deadline < at.time || deadline > at.time + LIMITS.deadlineS) return false;
+  if (content.kind === "BeginChannel") return at.position === 0n && channelPolicy(at.stream) === content.value;
+  if (content.kind === "Channel") return at.stream === group;
+  if (isChannel(at.stream) && !belongsInChannel(content)) return false;
   if (content.kind === "Purge" || content.kind === "Missing") {
     const indexes = content.ranges.map(({ start, end }) => ({ start: indexOf(start), end: indexOf(end) }));
     return isOrderly(content.ranges) && isOrderly(indexes);

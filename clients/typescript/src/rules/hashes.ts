@@ -17,7 +17,7 @@ import {
   Succession,
 } from "../wire/records.js";
 import { Ask, Delivery, Endorsement, Lookup, Mandate, Registration, Submit } from "../wire/requests.js";
-import { Hash, Key, Roots, Salt, Settings, Signature, signed, ZERO } from "../wire/state.js";
+import { FirstRoots, Hash, Key, type Roots, Salt, Settings, Signature, signed, ZERO } from "../wire/state.js";
 import { Vouch } from "../wire/vouches.js";
 import { native } from "./native.js";
 
@@ -48,7 +48,7 @@ export const hash = {
   mapLeaf: <V>(value: Codec<V>) => tagged(9, pair(Key, value)),
   mapBranch: tagged(10, twoHashes),
   settings: tagged(11, Settings),
-  state: tagged(12, Roots),
+  state: stateRoot,
   circle: tagged(13, Hash),
   admission: tagged(14, struct({ group: Hash, stream: Hash, user: Key })),
   record: tagged(15, ChainRecord),
@@ -106,6 +106,15 @@ export const hash = {
   entrustment: tagged(65, Order),
   amendmentWitness: tagged(64, pair(signed(Amendment), option(Signature))),
 };
+
+const firstState = tagged(12, FirstRoots);
+const stateWithChannels = tagged(12, joined(FirstRoots, struct({ channels: Hash, citation: u64 })));
+const extendedState = tagged(12, struct({ inner: Hash, members: u64, extensions: Hash }));
+
+function stateRoot(roots: Roots): Hash {
+  const inner = roots.channels === ZERO && roots.citation === 0n ? firstState(roots) : stateWithChannels(roots);
+  return roots.extensions === ZERO ? inner : extendedState({ ...roots, inner });
+}
 
 /** Each level of the tree, from the leaves up to the root. */
 export function headLevels(heads: readonly Head[]): Hash[][] {

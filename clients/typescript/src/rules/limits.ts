@@ -23,6 +23,7 @@ export const LIMITS = {
   slowS: 86_400,
   entries: 256,
   offers: 256,
+  channels: 1000,
   /** Once a snapshot's pages weigh this much, the rest may be left out. */
   /** A window of messages ends early once its other commits outnumber its count by so many. */
   pageOthers: 64,
@@ -73,6 +74,8 @@ export function contentFits(content: Content, format = FORMAT_VERSION): boolean 
       return fits(content.value, LIMITS.labelBytes);
     case "Set":
       return settingFits(content.value);
+    case "Channel":
+      return content.value.kind === "Archive" || fits(content.value.name, LIMITS.streamNameBytes);
     case "Purge":
       return content.ranges.length <= LIMITS.purgeRanges;
     case "Missing":

@@ -30,6 +30,7 @@ export function rulesAfter(rules: Rules, entry: Entry): Rules {
 
 /** Whether it adds a text, a member, a circle or a way in. */
 function adds(content: Content): boolean {
+  if (content.kind === "Channel") return content.value.kind !== "Archive";
   if (content.kind !== "Set")
     return ["Message", "Create", "Join", "SetName", "SetProfile", "Invite", "Offer", "Accept"].includes(content.kind);
   const { kind, value } = content.value;

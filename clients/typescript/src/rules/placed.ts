@@ -1,7 +1,7 @@
 // Rows as an application is given them. As it is stored and hashed, a row names commits by index.
 
 import type { MapName } from "../wire/requests.js";
-import type { Invite, Member } from "../wire/state.js";
+import type { Channel, Invite, Member } from "../wire/state.js";
 import type { Numbering } from "./positions.js";
 
 declare const hasPositions: unique symbol;
@@ -25,11 +25,17 @@ function placedInvite(row: Invite, numbering: Numbering): Placed<Invite> {
   return { ...row, origin: origin && { ...origin, position: numbering.position(origin.position) } } as Placed<Invite>;
 }
 
+function placedChannel(row: Channel, numbering: Numbering): Placed<Channel> {
+  const naming = row.naming && { ...row.naming, position: numbering.position(row.naming.position) };
+  return { ...row, naming, created: numbering.position(row.created) } as Placed<Channel>;
+}
+
 /** What each map holds for a key. A ban's value is its position. */
 export interface PlacedValues {
   Roster: Placed<Member>;
   Bans: bigint;
   Invites: Placed<Invite>;
+  Channels: Placed<Channel>;
 }
 
 /** The same by index. */
@@ -37,10 +43,12 @@ export interface MapValues {
   Roster: Member;
   Bans: bigint;
   Invites: Invite;
+  Channels: Channel;
 }
 
 export const PLACERS: { [Name in MapName]: (value: MapValues[Name], numbering: Numbering) => PlacedValues[Name] } = {
   Roster: placedMember,
   Bans: (index, numbering) => numbering.position(index),
   Invites: placedInvite,
+  Channels: placedChannel,
 };

@@ -20,6 +20,8 @@ export function settingsAfter(before: Settings, entry: Entry, position: bigint):
   switch (content.kind) {
     case "Create":
       return withSetting({ ...settings, name: content.name }, { kind: "History", value: content.history }, position);
+    case "BeginChannel":
+      return withSetting(settings, { kind: "History", value: content.value }, position);
     case "Set":
       return withSetting(settings, content.value, position);
     case "Seal":

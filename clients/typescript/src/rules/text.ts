@@ -2,7 +2,7 @@
 // *stripped* form: with each such text empty, and its salted hash in the place of its salt.
 
 import type { Content, Entry } from "../wire/entries.js";
-import { type Cover, FORMAT_3, type Member, type Naming, type Settings } from "../wire/state.js";
+import { type Channel, type Cover, FORMAT_3, type Member, type Naming, type Settings } from "../wire/state.js";
 import { hash } from "./hashes.js";
 import { randomHex } from "./keys.js";
 import { indexOf } from "./positions.js";
@@ -15,6 +15,7 @@ function textsOf(content: Content): string[] {
   if (content.kind === "Join") return [content.profile.name];
   if (content.kind === "SetProfile") return [content.value.name];
   if (content.kind === "SetName") return [content.value];
+  if (content.kind === "Channel") return content.value.kind === "Archive" ? [] : [content.value.name];
   const set = content.kind === "Set" ? content.value : null;
   return set?.kind === "Name" || set?.kind === "Topic" ? [set.value] : [];
 }
@@ -24,6 +25,8 @@ function withTexts(content: Content, [name = "", second = ""]: readonly string[]
   if (content.kind === "Join") return { ...content, profile: { ...content.profile, name } };
   if (content.kind === "SetProfile") return { ...content, value: { ...content.value, name } };
   if (content.kind === "SetName") return { ...content, value: name };
+  if (content.kind === "Channel" && content.value.kind !== "Archive")
+    return { ...content, value: { ...content.value, name } };
   const set = content.kind === "Set" ? content.value : null;
   return set?.kind === "Name" || set?.kind === "Topic" ? { kind: "Set", value: { ...set, value: name } } : content;
 }
@@ -77,6 +80,11 @@ function stripNamed(text: string, naming: Naming | null): [string, Naming | null
 export function strippedRow({ role, joined, joined_at, floor, profile, demoted, naming: whole, keys }: Member): Member {
   const [name, naming] = stripNamed(profile.name, whole);
   return { role, joined, joined_at, floor, profile: { name, home: profile.home }, demoted, naming, keys };
+}
+
+export function strippedChannel(row: Channel): Channel {
+  const [name, naming] = stripNamed(row.name, row.naming);
+  return { ...row, name, naming };
 }
 
 export function settingsHash(settings: Settings): string {

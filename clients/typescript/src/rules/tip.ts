@@ -2,8 +2,9 @@
 
 import { check } from "../lie.js";
 import type { Head, Header, Opening, Slot } from "../wire/entries.js";
-import type { Skip } from "../wire/frames.js";
-import { type Hash, type RootChange, type Roots, ZERO } from "../wire/state.js";
+import type { Inclusion, Skip } from "../wire/frames.js";
+import { type Hash, MEMBERS_END, type RootChange, type Roots, ZERO } from "../wire/state.js";
+import { isChannel } from "./channels.js";
 import { countsAfter } from "./counts.js";
 import { authorHash, classOf, entryDigest } from "./entry.js";
 import { hash } from "./hashes.js";
@@ -40,6 +41,14 @@ export function sameHead(a: Head, b: Head | undefined): boolean {
   return a.stream === b?.stream && a.position === b.position && a.id === b.id;
 }
 
+/** Whether `known` lies before the head of `tip`, in its history. */
+export function isIncluded(known: Head, { header, peaks, closing }: Inclusion, tip: Tip): boolean {
+  if (known.position >= tip.tree.size - 1n || !sameHead(headNamedBy(header), known)) return false;
+  // Without its header, the id could be a leaf of a tree with any past.
+  const past = Tree.EMPTY.fill(known.position, peaks);
+  return past?.root() === header.tree && tip.tree.descendsFrom(past.push(known.id), closing);
+}
+
 export function nextTenure(header: Header): number {
   return header.tenure + (header.class === "Seal" ? 1 : 0);
 }
@@ -74,8 +83,10 @@ export function append(tip: Tip, slot: Slot): { header: Header; tip: Tip; digest
   const full = slot.kind !== "Withheld";
   check(!full || isStripped(slot.entry) === (slot.kind === "Stripped"), "Link.Text");
   const slotClass = full ? classOf(slot.entry.content) : "Message";
-  const changes = full ? slot.changes : [];
-  check(slotClass !== "Message" || changes.length === 0, "Link.Roots");
+  const changes = slot.changes ?? [];
+  const comesWithMessage = ({ kind }: RootChange) =>
+    isChannel(stream) && (kind === "Citation" || kind === "Extensions");
+  check(slotClass !== "Message" || changes.every(comesWithMessage), "Link.Roots");
   const roots = changedRoots(tip.roots, changes);
   const digest = full ? entryDigest(group, stream, slot.entry) : ZERO;
   const header: Header = {
@@ -95,7 +106,7 @@ export function append(tip: Tip, slot: Slot): { header: Header; tip: Tip; digest
   return { header, digest, tip: advance(group, header, tree, roots) };
 }
 
-const CHANGE_ORDER = ["Settings", "Roster", "Bans", "Invites"] as const;
+const CHANGE_ORDER = ["Settings", "Roster", "Bans", "Invites", "Channels", "Citation", "Extensions"] as const;
 
 function changedRoots(before: Roots, changes: readonly RootChange[]): Roots {
   let roots = before;
@@ -106,6 +117,7 @@ function changedRoots(before: Roots, changes: readonly RootChange[]): Roots {
     check(rank > lastRank && hash.state(changed) !== hash.state(roots), "Link.Roots");
     [roots, lastRank] = [changed, rank];
   }
+  check(roots.citation >= before.citation && roots.members < MEMBERS_END, "Link.Roots");
   return roots;
 }
 
@@ -119,5 +131,11 @@ function withChange(roots: Roots, change: RootChange): Roots {
       return { ...roots, bans: change.value };
     case "Invites":
       return { ...roots, invites: change.value };
+    case "Channels":
+      return { ...roots, channels: change.value };
+    case "Citation":
+      return { ...roots, citation: change.value };
+    case "Extensions":
+      return { ...roots, extensions: change.value };
   }
 }

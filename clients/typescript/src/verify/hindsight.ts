@@ -2,6 +2,7 @@
 
 import { check } from "../lie.js";
 import { Recent } from "../recent.js";
+import { isChannel } from "../rules/channels.js";
 import { isByAuthority, removedBy } from "../rules/entry.js";
 import { LIMITS } from "../rules/limits.js";
 import { needsOwner, refusalBy, rulesAfter } from "../rules/moderation.js";
@@ -92,7 +93,7 @@ export class Hindsight {
   }
 
   private checkRight(chain: Chain, { header, entry, stream, id }: Linked): void {
-    if (header.position === 0n && !this.rights.has(stream))
+    if (header.position === 0n && !isChannel(stream) && !this.rights.has(stream))
       this.rights.set(stream, { last: header.previous, roles: new Map(), retentionS: null, rules: NO_RULES });
     const rights = this.rights.get(stream);
     if (rights?.last !== header.previous) return;
@@ -126,6 +127,7 @@ function isHeir({ roles, rules }: Rights, { content }: Entry): boolean {
 
 function needsModerator(content: Content): boolean {
   if (content.kind === "Set") return content.value.kind !== "Key";
+  if (content.kind === "Channel") return true;
   return ["Add", "Offer", "Kick", "Ban", "Unban", "Invite", "Revoke", "Purge", "PauseInvite", "RateInvite"].includes(
     content.kind,
   );

@@ -1,14 +1,15 @@
 import { check } from "../lie.js";
+import { isChannel } from "../rules/channels.js";
 import { hash } from "../rules/hashes.js";
 import { LAST_PATH, pathAfter, provenRows, type Row } from "../rules/map.js";
 import type { MapValues } from "../rules/placed.js";
-import { isWhole, strippedRow } from "../rules/text.js";
+import { isWhole, strippedChannel, strippedRow } from "../rules/text.js";
 import { headNamedBy, sameHead } from "../rules/tip.js";
 import { u64 } from "../wire/bcs.js";
 import type { Head } from "../wire/entries.js";
 import type { Frame } from "../wire/frames.js";
 import type { Ask, MapName } from "../wire/requests.js";
-import { type Hash, Invite, Member } from "../wire/state.js";
+import { Channel, type Hash, Invite, Member } from "../wire/state.js";
 import type { Chain } from "./chain.js";
 import { type Answer, verifyAnswers } from "./statement.js";
 import { type Verified, verified } from "./verified.js";
@@ -34,12 +35,14 @@ export function verifyListing<Name extends MapName>(chain: Chain, ask: Ask, map:
       ? whole(provenRows(Member, proof.value, roots.roster, range, strippedRow))
       : proof.kind === "Bans"
         ? provenRows(u64, proof.value, roots.bans, range)
-        : provenRows(Invite, proof.value, roots.invites, range);
-  check(rows, "Rows");
+        : proof.kind === "Invites"
+          ? provenRows(Invite, proof.value, roots.invites, range)
+          : whole(provenRows(Channel, proof.value, roots.channels, range, strippedChannel));
+  check(rows && (map !== "Channels" || rows.every(([id]) => isChannel(id))), "Rows");
   check(rows.length > 0 || through === LAST_PATH, "Range");
   return verified({ statement, head, rows: rows as Row<MapValues[Name]>[], next: pathAfter(through) });
 }
 
-function whole(rows: Row<Member>[] | null): Row<Member>[] | null {
+function whole<V extends Member | Channel>(rows: Row<V>[] | null): Row<V>[] | null {
   return rows?.every(([, row]) => isWhole(row.naming)) ? rows : null;
 }

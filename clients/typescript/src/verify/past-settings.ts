@@ -2,6 +2,7 @@
 // retention and the policy change only by a `Set`, so all that is said of one of them between two such commits must agree.
 
 import { check } from "../lie.js";
+import { isChannel } from "../rules/channels.js";
 import type { Tip } from "../rules/tip.js";
 import type { Hash, Member, Settings } from "../wire/state.js";
 import type { Chain } from "./chain.js";
@@ -86,7 +87,8 @@ export class PastSettings {
     for (const commit of page) {
       if (commit.isAmongSkippedSettings) continue;
       const [content, set] = [commit.entry?.content, policySet(commit)];
-      if (content?.kind === "Create") for (const trace of [retentionS, isFull]) trace.set(undefined);
+      if (content?.kind === "Create" || content?.kind === "BeginChannel")
+        for (const trace of [retentionS, isFull]) trace.set(undefined);
       isFull.claim(wasFull(root, set));
       if (set) isFull.set(set.isFull);
       if (content?.kind === "Set" && content.value.kind === "RetentionS") retentionS.set(content.value.value);
@@ -96,7 +98,7 @@ export class PastSettings {
         retentionS.claim(settings.retention_s);
         isFull.claim(settings.full_since !== null);
       }
-      if (commit.index === joined && joined > 0n) isFull.claim(floor < joined);
+      if (commit.index === joined && joined > 0n && !isChannel(tip.stream)) isFull.claim(floor < joined);
       const known = this.edges.get(commit.id);
       retentionS.claim(known?.retentionS);
       isFull.claim(known?.isFull);

@@ -1,4 +1,5 @@
 import { check } from "../lie.js";
+import { isChannel } from "../rules/channels.js";
 import { countOfAll } from "../rules/counts.js";
 import { hash } from "../rules/hashes.js";
 import { LIMITS } from "../rules/limits.js";
@@ -6,7 +7,7 @@ import { provenRows, type Row } from "../rules/map.js";
 import { type Placed, placedMember } from "../rules/placed.js";
 import { indexOf, Numbering, positionIn } from "../rules/positions.js";
 import { isWhole, settingsHash, strippedRow } from "../rules/text.js";
-import { headNamedBy, headOf, nextTenure, sameHead, type Tip, tipAfter } from "../rules/tip.js";
+import { headNamedBy, headOf, isIncluded, nextTenure, sameHead, type Tip, tipAfter } from "../rules/tip.js";
 import { Tree } from "../rules/tree.js";
 import { isForwards, newest, skips, skipsPurges, windowRange } from "../rules/window.js";
 import type { Head, Header } from "../wire/entries.js";
@@ -21,6 +22,7 @@ import {
 import type { Ask, Operation, Want, Window } from "../wire/requests.js";
 import { type Hash, type Key, Member, type Settings } from "../wire/state.js";
 import type { Chain } from "./chain.js";
+import { type Basis, hasOnlyAskedChannels, rowInChannel } from "./channels.js";
 import { Hindsight } from "./hindsight.js";
 import { admitterOf, type Commit, type Linked, Linker } from "./slots.js";
 import { type Answer, verifyAnswers } from "./statement.js";
@@ -42,7 +44,7 @@ export type StreamState = Verified<{
 
 export type StreamView = Verified<{
   readonly state: StreamState;
-  /** The reader's own row, with their role and floor. */
+  /** The reader's own row, with their role and floor. In a channel it is made up from their row in the group. */
   readonly member: Placed<Member>;
   /** The same as it is stored and hashed, by index. */
   readonly storedMember: Member;
@@ -50,6 +52,8 @@ export type StreamView = Verified<{
   readonly rows: readonly Row<Placed<Member>>[];
   /** Where their first stay began, or their floor if that is later. Only an open tells of an earlier stay. */
   readonly firstJoined: bigint;
+  /** The index of the commit that admitted the reader. For a channel it is a group-wide one. */
+  readonly admission: bigint;
   /** The position of each index that the head or the settings name. */
   readonly numbering: Numbering;
   /** The commit that ended the previous tenure. A circle's comes only to a reader who held one of its heads. */
@@ -118,20 +122,32 @@ export async function verifySnapshot(
     "Shape",
   );
   if (isOpen) check((heads[0]?.stream ?? chain.group) === chain.group, "Shape");
-  else check(heads.length === 1 && heads[0]?.stream === read?.stream, "Shape");
+  else check(read && heads.length === (isChannel(read.stream) ? 2 : 1) && heads[0]?.stream === read.stream, "Shape");
+  check(hasOnlyAskedChannels(ask, heads), "Shape");
 
   const linker = new Linker(chain);
   let weight = 0;
-  const checked = frame.streams.map((claimed, index) => {
-    const head = heads[index];
-    const want = head && wants.get(head.stream);
-    const passesPurges = want !== undefined && skipsPurges(want.window);
+  let basis: Basis | undefined;
+  const checkState = (claimed: StreamSnapshot, head: Head | undefined, passesPurges: boolean) => {
     const { tip, commits } = checkHead(chain, linker, claimed, head, passesPurges);
     check(settingsHash(claimed.settings) === tip.roots.settings && isWhole(...claimed.settings.namings), "Settings");
     const numbering = new Numbering(claimed.settings.losses, positionIn(chain.current, 0n));
     check(numbering.fits(tip.tree.size), "Settings");
-    const member = checkMembership(ask.user, tip, claimed);
-    const paths = operation.kind === "Members" ? operation.users.map((user) => hash.mapPath(user)) : null;
+    const lender = isChannel(tip.stream) ? basis : undefined;
+    const member = lender ? rowInChannel(lender, tip, claimed) : checkMembership(ask.user, tip, claimed);
+    basis ??= { tip, member };
+    return { tip, commits, numbering, member, admission: (lender?.member ?? member).joined };
+  };
+  // A read of a channel is followed by the group-wide state that it rests on, and gives none of that.
+  const parts = isOpen ? frame.streams : frame.streams.slice(0, 1);
+  if (!isOpen && frame.streams[1]) checkState(frame.streams[1], heads[1], false);
+  const checked = parts.map((claimed, index) => {
+    const head = heads[index];
+    const want = head && wants.get(head.stream);
+    const passesPurges = want !== undefined && skipsPurges(want.window);
+    const { tip, commits, numbering, member, admission } = checkState(claimed, head, passesPurges);
+    const isListed = operation.kind === "Members" && !isChannel(tip.stream);
+    const paths = isListed ? operation.users.map((user) => hash.mapPath(user)) : null;
     const rows = paths ? provenRows(Member, claimed.membership, tip.roots.roster, paths, strippedRow) : [];
     check(
       rows?.every(([, row]) => isWhole(row.naming)),
@@ -154,20 +170,24 @@ export async function verifySnapshot(
       checkWindow(page, want?.window ?? newest(0), member.floor, tip.tree.size);
     linker.warrant(tip.stream, member, [...page, ...purges], claimed.warrants);
     if (claimed.page) weight += weightOf(claimed.page);
-    return { tip, settings: claimed.settings, member, rows: rows ?? [], numbering, seal, page, sent };
+    return { tip, settings: claimed.settings, member, rows: rows ?? [], numbering, seal, page, sent, admission };
   });
-  check(hashOfPages(checked.map(({ sent }) => sent)) === signedPages, "Pages");
+  check(hashOfPages(frame.streams.map((_, index) => checked[index]?.sent ?? [])) === signedPages, "Pages");
   const reached = checked[0]?.page.at(-1);
   if (reached) linked?.(reached.position + 1n);
   const pass = await linker.finish();
-  const streams = checked.map(({ tip, settings, member, rows, numbering, seal, page }) =>
+  const streams = checked.map(({ tip, settings, member, rows, numbering, seal, page, admission }) =>
     verified({
       state: streamState(tip, settings),
       member: placedMember(member, numbering),
       storedMember: member,
       rows: rows.map(([user, row]) => [user, placedMember(row, numbering)] as const),
       numbering,
-      firstJoined: numbering.position(returns.get(tip.stream) ?? member.joined),
+      // A channel that is followed for the first time starts with its first screen.
+      firstJoined: numbering.position(
+        returns.get(tip.stream) ?? (isChannel(tip.stream) ? tip.tree.size : member.joined),
+      ),
+      admission,
       seal: seal && pass(seal),
       page: page.map((commit) => pass(withPurge(commit, numbering))),
     }),
@@ -241,7 +261,9 @@ function checkMembership(user: Key, { roots, tree }: Tip, { settings, membership
 /** The row and the settings name some commits, which must be what they are said to be. */
 function checkAgainstState(chain: Chain, commit: Linked, user: Key, member: Member, { seal }: Settings): void {
   const [{ index, header }, content, tenure] = [commit, commit.entry?.content, chain.current.number];
-  if (index === member.joined) check(header.time === member.joined_at && admitterOf(commit, user), "Membership");
+  if (isChannel(header.stream)) {
+    // Its floor is proven apart.
+  } else if (index === member.joined) check(header.time === member.joined_at && admitterOf(commit, user), "Membership");
   else if (index === member.floor) {
     const set = content?.kind === "Set" && content.value.kind === "History" && content.value.value;
     check((content?.kind === "Create" ? content.history : set) === "Full", "Membership");
@@ -272,10 +294,7 @@ function checkDescent(tip: Tip, member: Member, { known }: StreamSnapshot, held:
   check(held.position < tip.tree.size, "Rollback");
   // Nothing there is shown. The reader keeps `held`, in case a later floor is lower.
   if (held.position < member.floor || sameHead(headOf(tip), held)) return;
-  check(known && held.position < tip.tree.size - 1n && sameHead(headNamedBy(known.header), held), "Fork");
-  // Without its header, the id could be a leaf of a tree with any past.
-  const past = Tree.EMPTY.fill(held.position, known.peaks);
-  check(past?.root() === known.header.tree && tip.tree.descendsFrom(past.push(held.id), known.closing), "Fork");
+  check(known && isIncluded(held, known, tip), "Fork");
 }
 
 function checkWindow(page: readonly Linked[], window: Window, floor: bigint, size: bigint): void {

@@ -95,9 +95,9 @@ export function verifyHeads(chain: Chain, ask: Ask, frame: Frame): Verified<Answ
   return verified({ statement });
 }
 
-/** The spot check of a reader who holds `heads`, in any order. */
-export function checkOf(heads: readonly Head[]): Extract<Operation, { kind: "Check" }> {
-  return { kind: "Check", value: hash.heldHeads(heads.map(({ id }) => id).sort()) };
+/** The spot check of a reader who holds `heads`, in any order, and follows `channels`. */
+export function checkOf(heads: readonly Head[], channels: readonly Hash[] = []): Extract<Operation, { kind: "Check" }> {
+  return { kind: "Check", held: hash.heldHeads(heads.map(({ id }) => id).sort()), channels: channels.toSorted() };
 }
 
 /** The authority's `heads` are the `held` ones that the check named, if it says that they are current. */
@@ -112,7 +112,7 @@ export function verifyCheck(
   const [{ heads, verdicts }, { operation }] = [statement.value, ask];
   if (verdicts.length === 0) return verified({ statement, heads });
   check(heads.length === 0 && verdicts.length === 1 && verdicts[0]?.kind === "Current", "Shape");
-  check(operation.kind === "Check" && operation.value === checkOf(held).value, "Shape");
+  check(operation.kind === "Check" && operation.held === checkOf(held).held, "Shape");
   return verified({ statement, heads: held });
 }
 

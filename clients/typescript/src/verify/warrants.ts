@@ -1,6 +1,7 @@
 // Whatever hides content comes with its warrant: the signed entries that gave the right to hide it.
 
 import { check } from "../lie.js";
+import { isChannel } from "../rules/channels.js";
 import { circleOf, earliest, markedPolicy, removedBy, tightensHistory } from "../rules/entry.js";
 import { LIMITS } from "../rules/limits.js";
 import { erasesMuch, needsOwner } from "../rules/moderation.js";
@@ -66,12 +67,13 @@ function firstPolicy({ group, records: [genesis] }: Chain, stream: Hash): Policy
 
 /** The rights that the chain and `entries` give in `stream`, beside those `ofGroup`. */
 function rightsGiven(chain: Chain, stream: Hash, entries: readonly Entry[], ofGroup?: ReadonlySet<Right>): Set<Right> {
-  const [{ group, records, tenures }, isCircle] = [chain, stream !== chain.group];
+  const [{ group, records, tenures }, isCircle] = [chain, stream !== chain.group && !isChannel(stream)];
   const isMarked = firstPolicy(chain, stream) !== null;
   const later = records.flatMap((record) => (record.kind === "Owner" ? [record.change.value.owner] : []));
   // A loss may bring its owner from another branch.
   const held = new Set<Right>(isCircle ? [] : [...tenures.map(({ owner }) => owner), ...later].flatMap(owning));
-  if (!isMarked) held.add("Unguarded");
+  if (isChannel(stream)) for (const right of ofGroup ?? []) held.add(right);
+  else if (!isMarked) held.add("Unguarded");
   const tenureKeys = new Set(tenures.map(({ key }) => key));
   // Once an owner has gone, that stays so.
   let isVacated = false;
@@ -94,6 +96,20 @@ function rightsGiven(chain: Chain, stream: Hash, entries: readonly Entry[], ofGr
   return held;
 }
 
+/** All before a marked circle's creation, or a channel's first retention, are of the group-wide stream. */
+function firstOwn(stream: Hash, isMarkedCircle: boolean, warrants: readonly Entry[]): number {
+  if (isChannel(stream)) {
+    const found = warrants.findIndex(({ content }) => content.kind === "Set" && content.value.kind === "RetentionS");
+    return found < 0 ? warrants.length : found;
+  }
+  return isMarkedCircle
+    ? Math.max(
+        0,
+        warrants.findIndex(({ content }) => content.kind === "Create"),
+      )
+    : 0;
+}
+
 /**
  * Checks all but the signatures of `warrants`, and returns each with the stream that it must be signed for. A tail's
  * frame is for every `reader`, so that is null.
@@ -105,7 +121,7 @@ export function checkWarrants(
   commits: readonly Linked[],
   warrants: readonly Entry[],
 ): Addressed[] {
-  const [isCircle, first] = [stream !== chain.group, firstPolicy(chain, stream)];
+  const [isCircle, first] = [stream !== chain.group && !isChannel(stream), firstPolicy(chain, stream)];
   // An unmarked circle's creation holds its first name, so it is shown only to those who may read it.
   const purges = !isCircle || first !== null || reader?.floor === 0n ? commits : [];
   const needed = purges.flatMap(({ entry }) =>
@@ -118,15 +134,8 @@ export function checkWarrants(
     );
   if (needed.length === 0 && warrants.length === 0) return [];
 
-  // All before a marked circle's creation are of the group-wide stream.
-  const own =
-    isCircle && first
-      ? Math.max(
-          0,
-          warrants.findIndex(({ content }) => content.kind === "Create"),
-        )
-      : 0;
-  const ofGroup = own > 0 ? rightsGiven(chain, chain.group, warrants.slice(0, own)) : undefined;
+  const own = firstOwn(stream, isCircle && first !== null, warrants);
+  const ofGroup = own > 0 || isChannel(stream) ? rightsGiven(chain, chain.group, warrants.slice(0, own)) : undefined;
   const held = rightsGiven(chain, stream, warrants.slice(own), ofGroup);
   check(
     needed.every((right) => has(held, right)),

@@ -1,5 +1,6 @@
 // The formats of what a stream holds.
 
+import { check } from "../lie.js";
 import {
   bool,
   bytes,
@@ -56,6 +57,12 @@ export const Setting = variants({
 });
 export type Setting = Infer<typeof Setting>;
 
+export const ChannelChange = variants({
+  Create: { name: string, history: Policy },
+  Rename: { channel: Hash, name: string },
+  Archive: { channel: Hash, is_archived: bool },
+});
+
 export const Content = variants({
   Message: { content_type: string, body: bytes },
   Create: { name: string, history: Policy, profile: Profile },
@@ -92,6 +99,8 @@ export const Content = variants({
   Standby: { value: option(Hint) },
   Missing: { ranges: list(struct({ start: u64, end: u64 })) },
   CertifyAtHome: { user: Key, certificate: Certificate },
+  Channel: { value: ChannelChange },
+  BeginChannel: { value: Policy },
 });
 export type Content = Infer<typeof Content>;
 
@@ -123,12 +132,34 @@ export type Addressed = Infer<typeof Addressed>;
 export const Class = choice("Message", "Purge", "State", "Seal");
 export type Class = Infer<typeof Class>;
 
-export const Slot = variants({
+const PackedSlot = variants({
   Full: { time: u32, entry: Entry, changes: list(RootChange) },
   Withheld: { time: u32, author: Hash, entry: Hash, purge: u64 },
   Stripped: { time: u32, entry: Entry, changes: list(RootChange), purge: u64 },
+  WithheldChanging: { time: u32, author: Hash, entry: Hash, changes: list(RootChange), purge: u64 },
 });
-export type Slot = Infer<typeof Slot>;
+type PackedSlot = Infer<typeof PackedSlot>;
+
+/** Only in a channel does a withheld slot have `changes`. It is then encoded as a variant of its own. */
+export type Slot =
+  | Extract<PackedSlot, { kind: "Full" | "Stripped" }>
+  | (Extract<PackedSlot, { kind: "Withheld" }> & { readonly changes?: readonly RootChange[] });
+
+export const Slot: Codec<Slot> = {
+  read(reader) {
+    const slot = PackedSlot.read(reader);
+    if (slot.kind !== "WithheldChanging") return slot;
+    check(slot.changes.length > 0, "Malformed");
+    return { ...slot, kind: "Withheld" };
+  },
+  write(writer, slot) {
+    const changes = slot.kind === "Withheld" && slot.changes?.length ? slot.changes : null;
+    PackedSlot.write(
+      writer,
+      slot.kind === "Withheld" && changes ? { ...slot, kind: "WithheldChanging", changes } : slot,
+    );
+  },
+};
 
 export const Header = struct({
   stream: Hash,

@@ -19,7 +19,7 @@ import {
 import { Entry, Head, Header, Opening } from "./entries.js";
 import { SealedMarkers, Vault } from "./keys.js";
 import { ChainPart, Hint } from "./records.js";
-import { Hash, Invite, Key, Member, RootChange, Roots, Salt, Settings, signed, token } from "./state.js";
+import { Channel, Hash, Invite, Key, Member, RootChange, Roots, Salt, Settings, signed, token } from "./state.js";
 
 export const Refusal = choice(
   "NoAccess",
@@ -49,6 +49,7 @@ export const Refusal = choice(
   "InviteBusy",
   "GroupClosed",
   "NeedsPhrase",
+  "Archived",
 );
 export type Refusal = Infer<typeof Refusal>;
 
@@ -139,7 +140,7 @@ export const Skip = struct({
   positions: struct({ start: u64, end: u64 }),
   subtrees: list(Hash, 106),
   last: variants({ Id: { value: Hash }, Header: { value: Header } }),
-  changes: list(RootChange, 4),
+  changes: list(RootChange, 7),
 });
 export type Skip = Infer<typeof Skip>;
 
@@ -149,14 +150,19 @@ export type Page = Infer<typeof Page>;
 export const SNAPSHOT_STREAMS_MAX = 2048;
 const TOKENS_MAX = 524_288;
 
+/** Places an earlier commit under a head. */
+const Inclusion = struct({ header: Header, peaks: list(Hash), closing: list(Hash) });
+export type Inclusion = Infer<typeof Inclusion>;
+
 export const StreamSnapshot = struct({
   head: option(struct({ header: Header, peaks: list(Hash), roots: Roots })),
   settings: Settings,
   membership: list(token(Member), TOKENS_MAX),
   seal: option(Span),
-  known: option(struct({ header: Header, peaks: list(Hash), closing: list(Hash) })),
+  known: option(Inclusion),
   page: option(Page),
   warrants: list(Entry),
+  below_floor: option(struct({ commit: Inclusion, roots: Roots })),
 });
 export type StreamSnapshot = Infer<typeof StreamSnapshot>;
 
@@ -164,6 +170,7 @@ const Listing = variants({
   Roster: { value: list(token(Member), TOKENS_MAX) },
   Bans: { value: list(token(u64), TOKENS_MAX) },
   Invites: { value: list(token(Invite), TOKENS_MAX) },
+  Channels: { value: list(token(Channel), TOKENS_MAX) },
 });
 
 export const Step = variants({

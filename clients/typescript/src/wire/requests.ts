@@ -1,6 +1,6 @@
 // The formats of what a client sends.
 
-import { choice, type Infer, list, option, string, struct, UNUSED, u32, u64, variants } from "./bcs.js";
+import { choice, type Infer, list, option, pair, string, struct, UNUSED, u32, u64, variants } from "./bcs.js";
 import { Addressed, Head } from "./entries.js";
 import { Attestation, Parcel, Statement } from "./frames.js";
 import { Certificate, Deposit, Recall, Relisting, Unregistration } from "./keys.js";
@@ -60,11 +60,17 @@ export type Want = Infer<typeof Want>;
 export const TailMode = choice("Full", "Messages", "Heads");
 export type TailMode = Infer<typeof TailMode>;
 
-export const MapName = choice("Roster", "Bans", "Invites");
+export const MapName = choice("Roster", "Bans", "Invites", "Channels");
 export type MapName = Infer<typeof MapName>;
 
 export const Operation = variants({
-  Open: { joins: list(Addressed), wants: list(Want), tail: option(TailMode), home: option(Hint) },
+  Open: {
+    joins: list(Addressed),
+    wants: list(Want),
+    tail: option(TailMode),
+    home: option(Hint),
+    channels: list(pair(Hash, TailMode)),
+  },
   Read: { value: Want },
   List: { stream: Hash, map: MapName, from: Hash, rows: u32 },
   HandOff: { order: signed(Order), target: Hint, attempt: option(u64) },
@@ -74,7 +80,7 @@ export const Operation = variants({
   Seal: { stream: Hash, tenure: u32 },
   Own: { stream: Hash, from: u64 },
   Members: { want: Want, users: list(Key) },
-  Check: { value: Hash },
+  Check: { held: Hash, channels: list(Hash) },
 });
 export type Operation = Infer<typeof Operation>;
 

@@ -1,5 +1,6 @@
 // The formats of a stream's state. Each name is a codec and its type, with the protocol's field names.
 
+import { check } from "../lie.js";
 import {
   bool,
   bytes,
@@ -193,14 +194,62 @@ export const Settings = reshaped(
 );
 export type Settings = Infer<typeof Settings>;
 
-export const Roots = struct({ settings: Hash, roster: Hash, members: u64, bans: Hash, invites: Hash });
-export type Roots = Infer<typeof Roots>;
+/** A row of a group's list of channels. `created` is the group-wide commit that made it. */
+export const Channel = struct({
+  name: string,
+  naming: option(Naming),
+  created: u64,
+  is_archived: bool,
+  extensions: Extensions,
+});
+export type Channel = Infer<typeof Channel>;
+
+export const FirstRoots = struct({ settings: Hash, roster: Hash, members: u64, bans: Hash, invites: Hash });
+
+/** The parts of a state root. The last three are zero before format 4, and one that is zero is neither sent nor hashed. */
+export type Roots = Infer<typeof FirstRoots> & {
+  /** The root of the group's list of channels. */
+  readonly channels: Hash;
+  /** In a channel: the commit was judged by the group-wide state after so many commits. */
+  readonly citation: bigint;
+  /** The hash of the parts that later releases add. */
+  readonly extensions: Hash;
+};
+
+/** The highest byte of the encoded count of members says which of the later parts follow. */
+export const MEMBERS_END: bigint = 1n << 56n;
+
+export const Roots: Codec<Roots> = {
+  read(reader) {
+    const first = FirstRoots.read(reader);
+    const flags = first.members / MEMBERS_END;
+    check(flags < 8n, "Malformed");
+    const part = <T>(flag: bigint, codec: Codec<T>, zero: T) => {
+      const value = flags & flag ? codec.read(reader) : zero;
+      check(!(flags & flag) || value !== zero, "Malformed");
+      return value;
+    };
+    const later = { channels: part(1n, Hash, ZERO), citation: part(2n, u64, 0n), extensions: part(4n, Hash, ZERO) };
+    return { ...first, members: first.members % MEMBERS_END, ...later };
+  },
+  write(writer, roots) {
+    const { channels, citation, extensions } = roots;
+    const flags = (channels === ZERO ? 0n : 1n) | (citation === 0n ? 0n : 2n) | (extensions === ZERO ? 0n : 4n);
+    FirstRoots.write(writer, { ...roots, members: (roots.members % MEMBERS_END) + flags * MEMBERS_END });
+    if (flags & 1n) Hash.write(writer, channels);
+    if (flags & 2n) u64.write(writer, citation);
+    if (flags & 4n) Hash.write(writer, extensions);
+  },
+};
 
 export const RootChange = variants({
   Settings: { value: Hash },
   Roster: { root: Hash, members: u64 },
   Bans: { value: Hash },
   Invites: { value: Hash },
+  Channels: { value: Hash },
+  Citation: { value: u64 },
+  Extensions: { value: Hash },
 });
 export type RootChange = Infer<typeof RootChange>;
 

@@ -13,7 +13,7 @@ use guildhall_flow::{CALL_LIMIT, Unavailable};
 use guildhall_machine::{
     Command, Group, Hashed, Incoming, NextStep, Outcome, TargetStep, TenureId, View, footprint,
 };
-use guildhall_protocol::{Positions, Problem, PublicKey};
+use guildhall_protocol::{GroupId, Positions, Problem, PublicKey};
 use guildhall_replica::peer::{Extent, Lent, PeerFrame, ReplicaRequest, call_replica};
 use guildhall_replica::{Answer, Booking, COMMAND_BYTES, Floor};
 use tokio::time::timeout;
@@ -85,10 +85,14 @@ pub struct Import<'a> {
     pub is_remainder: bool,
 }
 
-pub fn extent_of(runs: &[Hashed], bytes: usize) -> Extent {
+pub fn extent_of(group: GroupId, runs: &[Hashed], bytes: usize) -> Extent {
     let span = |it: &Hashed| (it.run().stream, it.run().start..it.end());
+    // An empty run makes channels wait for what they cite.
+    let brought = runs.iter().filter(|it| it.run().stream == group.stream()).map(Hashed::end).max();
+    let cited =
+        runs.iter().map(|it| it.run().citation()).max().filter(|it| *it > brought.unwrap_or(0));
     Extent {
-        runs: runs.iter().map(span).collect(),
+        runs: runs.iter().map(span).chain(cited.map(|it| (group.stream(), it..it))).collect(),
         bytes,
         growth: runs.iter().map(Hashed::growth).sum(),
     }

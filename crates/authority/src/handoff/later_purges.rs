@@ -93,7 +93,7 @@ impl Common {
         let read = move |archive: &_, reach| {
             for (id, stream) in &copy.streams {
                 let size = sizes.get(id).copied().unwrap_or(0);
-                if !(size == 0 && stream.state().roster.is_empty())
+                if !(size == 0 && stream.is_deserted())
                     && Reader::new(stream, archive, reach).last_members_commit()? >= size
                 {
                     return Ok(false);
@@ -168,7 +168,7 @@ fn news(
     for (&Head { stream, position, .. }, ranges) in heads.iter().zip(answers) {
         let Some(held) = copy.streams.get(&stream) else { continue };
         // A circle that the successor had, and now lacks, has been erased.
-        let erased = (!held.tip().is_group_wide()).then_some(0..position + 1);
+        let erased = held.tip().is_circle().then_some(0..position + 1);
         for range in ranges.unwrap_or_else(|| Vec::from_iter(erased)) {
             let positions = range.start..range.end.min(position + 1);
             // A longer range passes over a text in use. A loss that listed the one slot left of it would not.

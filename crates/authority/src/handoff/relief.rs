@@ -114,7 +114,12 @@ fn judge(
         let held = copy.streams.get(&stream).filter(|held| held.size() <= purge);
         let Some((held, slot)) = held.zip(slots.iter().flatten().next()) else { continue };
         let grounds = grounds.entry(stream).or_default();
-        let ranges = held.purged_by(&copy.tenure.chain, (grounds, &slot), archive, reach)?;
+        let ranges = held.purged_by(
+            (&copy.tenure.chain, copy.group_wide().map(|it| &**it)),
+            (grounds, &slot),
+            archive,
+            reach,
+        )?;
         let all = ranges.into_iter().map(|positions| Foretold { stream, purge, positions });
         rows.extend(all.filter(|row| held.news_in_purge(row).is_some()));
         grounds.extend(may_be_ground(&slot).then_some(slot));

@@ -56,7 +56,15 @@ pub async fn divide(
             let load = |it: &&mut Share| {
                 (it.bytes + bytes as usize) * if it.fellow == own { 2 } else { 1 }
             };
-            let least = shares.iter_mut().min_by_key(load).expect("one is this replica's");
+            // A fellow's view may be later, and its channels would wait for this replica's next pass.
+            let takers =
+                if id.is_channel() || group.has_channels() && id == group.id().group.stream() {
+                    1
+                } else {
+                    usize::MAX
+                };
+            let least =
+                shares.iter_mut().take(takers).min_by_key(load).expect("one is this replica's");
             least.starts.insert(id, start);
             least.bytes += bytes as usize;
         }

@@ -231,7 +231,7 @@ pub async fn copy(
         }
     };
     let checked = came.elapsed();
-    let extent = extent_of(&runs, bytes);
+    let extent = extent_of(local.id.group, &runs, bytes);
     let import = Import { local, source: caller, attempt, extent, then, is_remainder };
     if is_late || is_step && is_unpromised(&shard.view()) {
         let (heeded, shown) = tokio::join!(

@@ -1,7 +1,9 @@
 //! What has been verified of a group's streams, and how far each has been delivered and read.
 
+use std::collections::BTreeMap;
+
 use guildhall_protocol::limits::PAGE_SLOTS_MAX;
-use guildhall_protocol::{Markers, StreamId};
+use guildhall_protocol::{Markers, StreamId, TailMode};
 use tokio::sync::watch;
 
 use crate::Group;
@@ -13,6 +15,8 @@ use crate::state::progress::{Cursor, Progress};
 pub(crate) struct Reader {
     pub heads: Heads,
     pub cursors: Cursors,
+    /// Those that are [followed](Group::follow), each with its mode if it has one of its own.
+    pub channels: BTreeMap<StreamId, Option<TailMode>>,
     /// How often [`Group::clear_cursors`] has been called.
     pub clearings: u64,
     /// See [`Group::rewinds`].
@@ -31,7 +35,20 @@ impl Reader {
     pub fn new(heads: Heads, cursors: Cursors, losses: Losses, markers: Markers) -> Self {
         let ((clearings, rewinds, breaks, acted), page_slots_max) =
             (Default::default(), PAGE_SLOTS_MAX);
-        Self { heads, cursors, clearings, rewinds, losses, breaks, page_slots_max, markers, acted }
+        let channels =
+            cursors.iter().filter(|it| it.0.is_channel()).map(|it| (it.0, None)).collect();
+        Self {
+            heads,
+            cursors,
+            channels,
+            clearings,
+            rewinds,
+            losses,
+            breaks,
+            page_slots_max,
+            markers,
+            acted,
+        }
     }
 
     pub fn tell_inboxes(&self) {

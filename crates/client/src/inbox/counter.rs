@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use guildhall_protocol::{Markers, Positions, StreamId, TailMode, Window};
+use guildhall_protocol::{Hash, Markers, Positions, StreamId, TailMode, Window};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -20,6 +20,8 @@ pub struct Counter {
     shared: Arc<Shared>,
     group: Group,
     streams: BTreeMap<StreamId, Tally>,
+    /// The root of the group's list of channels, and their names then.
+    channels: (Hash, BTreeMap<StreamId, String>),
 }
 
 #[derive(Default)]
@@ -31,7 +33,7 @@ struct Tally {
 
 impl Counter {
     pub(super) fn new(shared: Arc<Shared>, group: Group) -> Self {
-        Self { shared, group, streams: BTreeMap::new() }
+        Self { shared, group, streams: BTreeMap::new(), channels: (Hash::ZERO, BTreeMap::new()) }
     }
 
     pub async fn run(mut self) {
@@ -56,6 +58,7 @@ impl Counter {
 
     async fn follow(&mut self, copy: &Group, acted: &mut watch::Receiver<()>) -> Result<(), Error> {
         let view = View { first_screen: 0, streams: Some(Vec::new()), tail: Some(TailMode::Heads) };
+        self.follow_alike(copy);
         let (mut markers, mut session) =
             (self.shared.markers.subscribe(), copy.resume(&view).await?);
         self.shared.board.lock().problems.remove(&copy.id());
@@ -66,6 +69,10 @@ impl Counter {
                 _ = markers.changed() => Some(Event::CaughtUp),
                 _ = acted.changed() => Some(Event::CaughtUp),
             };
+            if self.follow_alike(copy) {
+                session.renew();
+            }
+            let is_renamed = self.name_channels(&mut session).await?;
             match event {
                 Some(Event::Snapshot(snapshot)) => {
                     self.drop_streams(|id| snapshot.stream(id).is_none());
@@ -74,11 +81,10 @@ impl Counter {
                         .iter()
                         .for_each(|it| _ = self.streams.entry(it.id()).or_default());
                 }
-                Some(Event::CaughtUp) => {
-                    for stream in Vec::from_iter(self.streams.keys().copied()) {
-                        self.count(&mut session, stream).await?;
-                    }
+                Some(Event::CaughtUp | Event::Commits { .. }) if is_renamed => {
+                    self.count_all(&mut session).await?
                 }
+                Some(Event::CaughtUp) => self.count_all(&mut session).await?,
                 Some(Event::Commits { stream, .. }) => self.count(&mut session, stream).await?,
                 Some(Event::StreamRemoved(stream)) if session.cursor(stream).is_none() => {
                     self.drop_streams(|id| id == stream);
@@ -87,6 +93,32 @@ impl Counter {
                 None => return Ok(()),
             }
         }
+    }
+
+    /// Has `copy` follow the channels that the group does. Returns whether they were others.
+    fn follow_alike(&self, copy: &Group) -> bool {
+        let (wanted, own) = (self.group.followed(), copy.followed());
+        own.iter().filter(|it| !wanted.contains(it)).for_each(|it| copy.unfollow(*it));
+        wanted.iter().for_each(|it| _ = copy.follow(*it));
+        wanted != own
+    }
+
+    /// Lists the channels again if any is followed and their list has changed. Returns whether it did.
+    async fn name_channels(&mut self, session: &mut Session) -> Result<bool, Error> {
+        let root = session.follower(self.group.id().stream()).map(|it| it.tip().roots().channels);
+        let is_due =
+            |root: &Hash| *root != self.channels.0 && !session.group().followed().is_empty();
+        let Some(root) = root.filter(is_due) else { return Ok(false) };
+        let rows = session.group().clone().channels().await?;
+        self.channels = (root, rows.into_iter().map(|(id, row)| (id, row.name)).collect());
+        Ok(true)
+    }
+
+    async fn count_all(&mut self, session: &mut Session) -> Result<(), Error> {
+        for stream in Vec::from_iter(self.streams.keys().copied()) {
+            self.count(session, stream).await?;
+        }
+        Ok(())
     }
 
     async fn count(&mut self, session: &mut Session, stream: StreamId) -> Result<(), Error> {
@@ -102,10 +134,12 @@ impl Counter {
             own.merge(&shared);
             own.first_unread(stream)
         };
+        // No commit of a channel is the user's admission.
+        let admitted = shown.stored_member().joined.saturating_sub(stream.is_channel().into());
         let Positions { start, end } =
-            unread_range(numbering, marked, shown.stored_member().joined, follower.tip().size());
+            unread_range(numbering, marked, admitted, follower.tip().size());
         let (tally, copy) = (self.streams.entry(stream).or_default(), session.group().clone());
-        tally.name.clone_from(&follower.settings().name);
+        tally.name.clone_from(self.channels.1.get(&stream).unwrap_or(&follower.settings().name));
         let before = match tally.base {
             _ if start >= end => total,
             Some((position, before)) if position == start => before,

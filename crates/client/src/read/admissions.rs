@@ -79,6 +79,13 @@ impl Group {
         start: u64,
     ) -> Result<(), Error> {
         let (stream, &Member { floor, joined, .. }) = (shown.id(), shown.stored_member());
+        if stream.is_channel() {
+            return if floor <= start {
+                Ok(())
+            } else {
+                Box::pin(self.check_admission(shown)).await
+            };
+        }
         let head = {
             let Reader { heads, losses, .. } = &*self.reader();
             if floor <= start || heads.admitted.get(&stream) == Some(&joined) {

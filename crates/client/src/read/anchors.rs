@@ -164,7 +164,7 @@ impl Anchors {
         for stream in snapshot.streams() {
             let (id, floor) = (stream.id(), stream.stored_member().floor);
             knowledge.reader.follow_numbering(verifier.chain, stream);
-            if !has_room && id != group.id().stream() && !knowledge.reader.heads.has(id) {
+            if !has_room && stream.tip().is_circle() && !knowledge.reader.heads.has(id) {
                 // Its head waits for `Group::admit_circles`.
                 continue;
             }
@@ -177,8 +177,17 @@ impl Anchors {
         }
         // Only an open lists all of the user's streams, and so shows which they have left.
         if is_open {
-            let left = self.all().filter(|old| snapshot.stream(old.head.stream).is_none());
-            left.for_each(|old| knowledge.reader.heads.hide(old.head.stream, LEFT));
+            let heads = &mut knowledge.reader.heads;
+            // A channel that is not followed is still theirs.
+            let is_member = !snapshot.streams().is_empty();
+            let mut left = Vec::from_iter(
+                heads.proven.keys().copied().filter(|it| it.is_channel() && !is_member),
+            );
+            left.extend(
+                self.all().map(|old| old.head.stream).filter(|it| !(it.is_channel() && is_member)),
+            );
+            left.retain(|stream| snapshot.stream(*stream).is_none());
+            left.into_iter().for_each(|stream| heads.hide(stream, LEFT));
         }
         knowledge.reader.heads.receipts.trim(verifier.chain);
         Ok(snapshot)

@@ -8,10 +8,12 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 
 use futures::StreamExt;
+use futures::future::BoxFuture;
 use guildhall_protocol::limits::READS_MAX;
 use guildhall_protocol::verify::{AuthorCheck, Commit, Lie};
 use guildhall_protocol::{
-    Chain, Claim, Facts, Head, Ledger, Owed, Positions, ReplayError, State, StreamId, Tip, Window,
+    Chain, Claim, Facts, Head, Ledger, Owed, Positions, ReplayError, Roots, State, StreamId, Tip,
+    Window,
 };
 
 use crate::parallel::in_parallel;
@@ -68,7 +70,8 @@ struct Part {
 
 impl Group {
     /// Replays `stream` from position 0 to its present head: every link, signature, purge and
-    /// state root. The work is spread over `tasks` tasks, best one for each core.
+    /// state root. For a channel it replays the group-wide stream first, whose members and roles
+    /// each commit is held to. The work is spread over `tasks` tasks, best one for each core.
     pub async fn audit(
         &self,
         stream: StreamId,
@@ -86,7 +89,7 @@ impl Group {
                 Err(Error::HistoryHidden { floor }) => {
                     Err(Error::HistoryHidden { floor: position(floor) })
                 }
-                outcome => outcome,
+                outcome => outcome.map(|(audit, _)| audit),
             };
         }
     }
@@ -95,8 +98,8 @@ impl Group {
         &self,
         stream: StreamId,
         tasks: usize,
-        report: &mut (impl FnMut(AuditProgress) + Send),
-    ) -> Result<Audit, Error> {
+        report: &mut (dyn FnMut(AuditProgress) + Send),
+    ) -> Result<(Audit, Ledger), Error> {
         let (tasks, mut live) = (tasks.clamp(1, 256), LiveEntries::default());
         let (mut ledger, mut owed, mut progress) =
             (None, Owed::default(), AuditProgress::default());
@@ -105,6 +108,10 @@ impl Group {
             if readable.start > 0 {
                 return Err(Error::HistoryHidden { floor: readable.start });
             }
+            let wide = match stream.is_channel() {
+                true => Some(self.audit_group_wide(tasks).await?),
+                false => None,
+            };
             let left = progress.total..readable.end;
             let stuck = std::mem::replace(&mut progress.total, readable.end) == readable.end;
             let pages_max = tasks.div_ceil(2).min(READS_MAX);
@@ -112,8 +119,9 @@ impl Group {
                 read_ahead::pages(self.clone(), Audited(stream), left, pages_max).map(|part| {
                     part.unwrap_or_else(|error| Part { error: Some(error), ..Part::default() })
                 });
-            let replays =
-                parts.map(|part| self.prepare(stream, part, &mut ledger, (&mut owed, &mut live)));
+            let replays = parts.map(|part| {
+                self.prepare((stream, wide.clone()), part, &mut ledger, (&mut owed, &mut live))
+            });
             {
                 let mut results = pin!(in_parallel(replays, tasks));
                 while let Some(result) = results.next().await {
@@ -128,7 +136,7 @@ impl Group {
                 (Ok(()), Some(ledger)) => {
                     let (position, id) = (ledger.tip().size() - 1, ledger.tip().previous());
                     let (head, state) = (Head { stream, position, id }, ledger.state().clone());
-                    return Ok(Audit { head, state, progress });
+                    return Ok((Audit { head, state, progress }, ledger.clone()));
                 }
                 (Err(error @ ReplayError::Unjustified(position)), _) if stuck => {
                     return Err(failed(position, error));
@@ -139,10 +147,17 @@ impl Group {
         }
     }
 
+    /// What a channel's commits so far are judged by.
+    fn audit_group_wide(&self, tasks: usize) -> BoxFuture<'_, Result<Ledger, Error>> {
+        Box::pin(
+            async move { Ok(self.audit_indexes(self.id().stream(), tasks, &mut |_| {}).await?.1) },
+        )
+    }
+
     /// Skims `part`, and returns its full replay.
     fn prepare(
         &self,
-        stream: StreamId,
+        (stream, wide): (StreamId, Option<Ledger>),
         mut part: Part,
         ledger: &mut Option<Ledger>,
         (owed, live): (&mut Owed, &mut LiveEntries),
@@ -160,8 +175,9 @@ impl Group {
             part.error = Some(failed(second.index(), Lie::Entry));
         }
         async move {
-            let progress =
-                start.map(|(chain, ledger)| replay(&chain, ledger, &part)).transpose()?;
+            let progress = start
+                .map(|(chain, ledger)| replay((&chain, wide.as_ref()), ledger, &part))
+                .transpose()?;
             part.error.map_or(Ok(progress.unwrap_or_default()), Err)
         }
     }
@@ -228,13 +244,13 @@ async fn read(
 
 /// Replays one commit, which must come out as the one that was signed.
 fn step(
-    chain: &Chain,
+    basis @ (chain, _): (&Chain, Option<&Ledger>),
     ledger: &mut Ledger,
     part: &Part,
     commit: &Commit,
 ) -> Result<Vec<Claim>, Error> {
     let position = commit.index();
-    let replayed = ledger.replay(chain, commit.slot(), part.cited_by(commit));
+    let replayed = ledger.replay_under(basis, commit.slot(), part.cited_by(commit));
     let (header, hashes) = replayed.map_err(|error| failed(position, error))?;
     if header != *commit.header() {
         return Err(failed(position, Lie::Head));
@@ -254,20 +270,30 @@ fn skim(chain: &Chain, ledger: &mut Ledger, owed: &mut Owed, part: &Part) -> Res
     let (mut tree, mut state) = (ledger.tip().tree().clone(), ledger.state().clone());
     before.iter().for_each(|commit| tree.push(commit.id()));
     state.skim(
+        chain.group(),
         part.commits
             .iter()
             .filter_map(|it| Some((it.index(), it.header().time, it.entry()?, part.cited_by(it)))),
     );
-    *ledger = Tip::after(chain.group(), last.header(), tree, state.roots())
+    let listed = part
+        .commits
+        .iter()
+        .fold(*ledger.tip().roots(), |roots, it| roots.with(it.slot().changes()));
+    let roots = Roots { citation: listed.citation, ..state.roots() };
+    *ledger = Tip::after(chain.group(), last.header(), tree, roots)
         .and_then(|tip| Ledger::restore(tip, state))
         .map_err(|fault| failed(last.index(), ReplayError::from(fault)))?;
     Ok(())
 }
 
-fn replay(chain: &Chain, mut ledger: Ledger, part: &Part) -> Result<AuditProgress, Error> {
+fn replay(
+    basis: (&Chain, Option<&Ledger>),
+    mut ledger: Ledger,
+    part: &Part,
+) -> Result<AuditProgress, Error> {
     let (mut claims, mut positions) = (Vec::new(), Vec::new());
     let folded = part.commits.iter().try_for_each(|commit| {
-        claims.append(&mut step(chain, &mut ledger, part, commit)?);
+        claims.append(&mut step(basis, &mut ledger, part, commit)?);
         positions.resize(claims.len(), commit.index());
         Ok::<_, Error>(())
     });

@@ -270,6 +270,7 @@ impl Group {
         stream: StreamId,
         users: &[PublicKey],
     ) -> Result<BTreeMap<PublicKey, Placed<Member>>, Error> {
+        let stream = if stream.is_channel() { self.id().stream() } else { stream };
         let (mut rows, authors) = (BTreeMap::new(), &*self.client().options().authors);
         for users in users.chunks(NAMED_USERS_MAX) {
             let (window, (under, asker)) = (Window::NONE, Default::default());

@@ -140,6 +140,7 @@ impl Group {
     /// to the latest of those, whose root the result must then have. A user who has left and come
     /// back meanwhile may no longer read those commits, and gets `NoAccess`.
     pub async fn roster(&self, stream: StreamId) -> Result<Roster, Error> {
+        let stream = if stream.is_channel() { self.id().stream() } else { stream };
         loop {
             if let Some(roster) = self.roster_unless_lost(stream).await? {
                 return Ok(roster);

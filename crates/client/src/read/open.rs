@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use guildhall_protocol::limits::{MESSAGE_BYTES_MAX, SNAPSHOT_STREAMS_MAX};
-use guildhall_protocol::verify::{Commit, VerifiedSnapshot, Verifier};
+use guildhall_protocol::verify::{Commit, VerifiedSnapshot, VerifiedStream, Verifier};
 use guildhall_protocol::{
-    Addressed, Ask, Content, Frame, Open, Operation, PublicKey, Refusal, Request, SecretKey,
+    Addressed, Ask, Content, Frame, Modes, Open, Operation, PublicKey, Refusal, Request, SecretKey,
     StreamId, TailMode, Want, Window, index_of,
 };
 
@@ -38,6 +38,8 @@ pub(crate) struct Opener {
     /// The group's count of bytes in long replies, when this was first sent.
     heard_before: Option<u64>,
     tail: Option<TailMode>,
+    /// The channels to follow, unless they are the group's.
+    channels: Option<Vec<(StreamId, TailMode)>>,
     asker: Asker,
     breaks: u64,
     pub routing: Routing,
@@ -58,27 +60,29 @@ pub(crate) struct Opened {
 impl Opener {
     /// Asks for no commit and no tail.
     pub fn bare() -> Self {
-        Self::resuming(&BTreeMap::new(), (TailMode::Full, None), None)
+        let modes = Modes { own: TailMode::Full, channels: Vec::new() };
+        Self { channels: None, ..Self::resuming(&BTreeMap::new(), (&modes, None), None) }
     }
 
-    /// Asks for what follows each of `cursors` in `mode`: as much as comes in a second at the `pace` that the
+    /// Asks for what follows each of `cursors` in its mode: as much as comes in a second at the `pace` that the
     /// user's link has shown, in bytes.
     pub fn resuming(
         cursors: &BTreeMap<StreamId, u64>,
-        (mode, tail): (TailMode, Option<TailMode>),
+        (modes, tail): (&Modes, Option<TailMode>),
         pace: Option<u64>,
     ) -> Self {
         let slots = pace.unwrap_or(GAPS_BYTES_MAX).min(GAPS_BYTES_MAX)
             / SLOT_BYTES
             / cursors.len().max(1) as u64;
         let slots = slots.clamp(GAP_SLOTS.0, GAP_SLOTS.1) as u32;
-        let count = if mode == TailMode::Heads { 0 } else { slots };
         // A cursor that is lost asks for the wrong page, and the gap is then read from the loss slot.
-        let gap = |start| match mode {
-            TailMode::Messages => Window::MessagesFrom { start, end: u64::MAX, count },
-            _ => Window::From { start, count },
+        let gap = |mode, start| match mode {
+            TailMode::Messages => Window::MessagesFrom { start, end: u64::MAX, count: slots },
+            TailMode::Full => Window::From { start, count: slots },
+            TailMode::Heads => Window::From { start, count: 0 },
         };
-        let windows = cursors.iter().map(|(id, next)| (*id, gap(index_of(*next)))).collect();
+        let windows = cursors.iter().map(|(id, next)| (*id, gap(modes.of(*id), index_of(*next))));
+        let windows = windows.collect();
         let (joins, invites, is_bare, asker) = Default::default();
         Self {
             joins,
@@ -87,6 +91,7 @@ impl Opener {
             is_bare,
             heard_before: None,
             tail,
+            channels: Some(modes.channels.clone()),
             asker,
             breaks: 0,
             routing: Routing::Live,
@@ -149,6 +154,12 @@ impl Opener {
         snapshot: &VerifiedSnapshot,
     ) -> Result<(), (StreamId, Error)> {
         group.keep_keys(snapshot).await;
+        // A join that this request has made can be only as late as its answer.
+        let mut verdicts = self.joins.iter().zip(snapshot.refusals());
+        if verdicts.any(|(join, refusal)| join.stream == group.id().stream() && refusal.is_none()) {
+            group.reader().heads.own_join =
+                snapshot.streams().first().map(VerifiedStream::admission);
+        }
         // Boxed, because few snapshots need a read for it.
         Box::pin(group.admit_circles(snapshot)).await?;
         for stream in snapshot.streams() {
@@ -276,13 +287,18 @@ impl Question for Opener {
             let blank = Want { stream: head.stream, known: None, window: Window::NONE };
             wants.entry(head.stream).or_insert(blank).known = Some(head.position);
         }
+        let channels =
+            self.channels.clone().unwrap_or_else(|| group.modes(TailMode::Full).channels);
+        wants.retain(|id, _| {
+            !id.is_channel() || channels.binary_search_by_key(id, |it| it.0).is_ok()
+        });
         while wants.len() > SNAPSHOT_STREAMS_MAX {
             wants.pop_last();
         }
         anchors.proven.retain(|anchor| wants.contains_key(&anchor.head.stream));
         let wants = wants.into_values().collect();
         let home = group.client().home_to_bring(&self.joins, via);
-        let open = Open { joins: self.joins.clone(), wants, tail: self.tail, home };
+        let open = Open { joins: self.joins.clone(), wants, tail: self.tail, home, channels };
         let (request, ask) = self.asker.sign_with(
             group,
             tenure,

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use guildhall_protocol::verify::Commit;
-use guildhall_protocol::{Chain, Entry, Head, Numbering, StreamId, TailMode};
+use guildhall_protocol::{Chain, Entry, Head, Modes, Numbering, StreamId, TailMode};
 
 use crate::session::start::{Admission, Start};
 use crate::state::cursor::Cursors;
@@ -34,7 +34,7 @@ struct Step {
 
 pub(crate) struct Delivery {
     group: Group,
-    pub mode: TailMode,
+    pub modes: Modes,
     pub selection: Selection,
     events: VecDeque<(Event, Option<(StreamId, Move)>)>,
     /// One for each event that has been taken and not confirmed.
@@ -66,8 +66,8 @@ impl Delivery {
         let (events, unconfirmed, loss, is_settling) = Default::default();
         let (cursors, trails) = if selection.skips_backlog { Default::default() } else { kept };
         Self {
+            modes: group.modes(mode),
             group,
-            mode,
             selection,
             events,
             unconfirmed,
@@ -117,7 +117,14 @@ impl Delivery {
     /// The next position that is wanted of each stream.
     pub fn starts(&self) -> BTreeMap<StreamId, u64> {
         let read = self.cursors.iter().filter(|(stream, _)| self.reads(*stream));
-        read.map(|(stream, cursor)| (stream, cursor.start(self.mode))).collect()
+        read.map(|(stream, cursor)| (stream, cursor.start(self.modes.of(stream)))).collect()
+    }
+
+    /// Goes on with the channels that the group follows now. Gives where each starts whose mode is another.
+    pub fn take_modes(&mut self) -> Vec<(StreamId, u64)> {
+        let new = self.group.modes(self.modes.own);
+        let old = std::mem::replace(&mut self.modes, new);
+        self.starts().into_iter().filter(|(id, _)| old.of(*id) != self.modes.of(*id)).collect()
     }
 
     /// Whether some call has found that what this session delivers may be of a false history.
@@ -196,7 +203,7 @@ impl Delivery {
                 self.queue(Event::StreamAdded(stream), stream, Move::Place(cursor));
             }
         }
-        if is_read { cursor.start(self.mode) } else { admission.end }
+        if is_read { cursor.start(self.modes.of(stream)) } else { admission.end }
     }
 
     /// Queues what a reader in `mode` has from `start` up to `head`.
@@ -208,7 +215,7 @@ impl Delivery {
         origin: Origin,
         mode: TailMode,
     ) {
-        if self.mode != TailMode::Full {
+        if self.modes.of(head.stream) != TailMode::Full {
             // A page brings its first and last slot, whatever they hold.
             let user = Some(self.group.client().user());
             let is_own = |entry: &Entry| entry.admits().or(entry.shuts_out()) == user;

@@ -15,7 +15,8 @@ use crate::{Client, Error, Group, Selection, Session};
 pub struct View {
     /// How many of the newest readable commits make a first screen. For a light tail, how many messages.
     pub first_screen: u32,
-    /// The streams that get one. `None` is the group-wide stream and those being joined.
+    /// The streams that get one. `None` is the group-wide stream, those being joined, and the
+    /// [followed](Group::follow) channels.
     pub streams: Option<Vec<StreamId>>,
     /// How all the user's streams are followed. With `None` the session ends once caught up.
     pub tail: Option<TailMode>,
@@ -109,11 +110,13 @@ impl Group {
         let untailed = if selection.skips_movements { TailMode::Messages } else { TailMode::Full };
         let (mode, pace) = (view.tail.unwrap_or(untailed), self.client().pace());
         let delivery = Delivery::new(self.clone(), mode, selection);
-        let mut opener = Opener::resuming(&delivery.starts(), (mode, view.tail), pace);
+        let mut opener = Opener::resuming(&delivery.starts(), (&delivery.modes, view.tail), pace);
         let joined = invites.iter().map(|(stream, _)| *stream);
-        let usual = || joined.chain([self.id().stream()]).collect();
-        let newest = if mode == TailMode::Full { Window::newest } else { Window::newest_messages };
-        let screen = |stream| (stream, newest(view.first_screen));
+        let usual = || joined.chain([self.id().stream()]).chain(self.followed()).collect();
+        let screen = |stream| match delivery.modes.of(stream) {
+            TailMode::Full => (stream, Window::newest(view.first_screen)),
+            _ => (stream, Window::newest_messages(view.first_screen)),
+        };
         let screens = view.streams.clone().unwrap_or_else(usual).into_iter().map(screen).collect();
         for (&stream, &window) in BTreeMap::iter(&screens).filter(|it| delivery.reads(*it.0)) {
             opener.windows.entry(stream).or_insert(window);

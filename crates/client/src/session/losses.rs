@@ -104,7 +104,7 @@ impl Session {
         self.group.reader().deliver_again(stream, cursor.messages);
         self.follow_rewinds();
         self.delivery.owe_commits(stream, cursor.commits);
-        let start = cursor.start(self.delivery.mode);
+        let start = cursor.start(self.delivery.modes.of(stream));
         self.cursors.entry(stream).and_modify(|next| *next = start.min(*next));
     }
 }

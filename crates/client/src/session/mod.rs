@@ -1,5 +1,6 @@
 //! A member's view of a group over time, whatever happens to the connection under it.
 
+mod channels;
 mod delivery;
 pub mod event;
 mod gaps;
@@ -61,6 +62,8 @@ pub struct Session {
     /// The reading of the screens that go ahead of the gaps.
     newest: Option<RemoteHandle<Result<Vec<Event>, Error>>>,
     gaps: Gaps,
+    /// The first screens of the channels that have been followed since the last snapshot.
+    screens: BTreeMap<StreamId, Window>,
     tail: Option<Tail>,
     /// Runs by itself, so that cancelling [`Session::next`] loses no progress, and no server is
     /// blamed for the time in which the application did not read.
@@ -97,12 +100,13 @@ impl Session {
             group,
             mode,
             tenure: snapshot.statement().value.tenure,
-            tail: mode.map(|mode| Tail::new(connection, &snapshot, mode, breaks)),
+            tail: mode.map(|_| Tail::new(connection, &snapshot, &delivery.modes, breaks)),
             snapshot,
             cursors: delivery.starts(),
             delivery,
             newest: None,
             gaps: Gaps::default(),
+            screens: BTreeMap::new(),
             opening: None,
             unread_since: now,
         };
@@ -201,7 +205,7 @@ impl Session {
                 let news = tokio::select! {
                     biased;
                     // Before the tail, which a home could keep ready for good.
-                    checked = self.spot_checks.next(&self.group) => checked.map(|()| News::Checked),
+                    checked = self.spot_checks.next(&self.group, &self.delivery.modes) => checked.map(|()| News::Checked),
                     () = self.offers.changed(&self.group) => {
                         self.delivery.tell(Event::Offers);
                         continue;
@@ -247,7 +251,8 @@ impl Session {
     }
 
     fn take_opened(&mut self, Opened { snapshot, pages, connection, breaks }: Opened) {
-        self.tail = self.mode.map(|mode| Tail::new(connection, &snapshot, mode, breaks));
+        self.tail =
+            self.mode.map(|_| Tail::new(connection, &snapshot, &self.delivery.modes, breaks));
         let before = std::mem::replace(&mut self.snapshot, Arc::new(snapshot));
         self.is_outdated = false;
         self.unread_since = Instant::now();
@@ -261,7 +266,8 @@ impl Session {
             self.tenure = self.tenure.min(self.snapshot.statement().value.tenure);
         }
         self.tell_lost(has_crossed, Some(&before));
-        self.absorb(pages, &BTreeMap::new());
+        let screens = std::mem::take(&mut self.screens);
+        self.absorb(pages, &screens);
         self.announce_tenures(u32::MAX);
     }
 
@@ -304,7 +310,7 @@ impl Session {
                     (id, Window::MessagesBefore { start, end: stream.readable().end, count })
                 };
                 newest.extend(self.delivery.selection.newest_first.map(window));
-                let counted = (self.delivery.mode != TailMode::Full).then_some(counted);
+                let counted = (self.delivery.modes.of(id) != TailMode::Full).then_some(counted);
                 self.gaps.add(
                     next,
                     SignedHead { head, statement: Arc::clone(&statement) },
@@ -358,15 +364,15 @@ impl Session {
         let is_screen = next.is_none() && !(is_resumed && page.is_empty());
         let origin = if is_screen { Origin::FirstScreen } else { Origin::Gap };
         if let Some(last) = page.last() {
-            let mode = page_mode(self.delivery.mode, is_resumed);
+            let mode = page_mode(self.delivery.modes.of(id), is_resumed);
             self.deliver_as(mode, last.header().head(), page, origin);
-        } else if first < end && self.mode == Some(TailMode::Heads) {
+        } else if first < end && self.delivery.modes.of(id) == TailMode::Heads {
             self.deliver(head, Vec::new(), origin);
         }
     }
 
     fn deliver(&mut self, head: Head, commits: Vec<Commit>, origin: Origin) {
-        self.deliver_as(self.delivery.mode, head, commits, origin);
+        self.deliver_as(self.delivery.modes.of(head.stream), head, commits, origin);
     }
 
     /// The cursor moves as in `mode`. In a full one, nothing is left to a later session.
@@ -452,7 +458,11 @@ impl Session {
         (self.tail, self.gaps, self.is_outdated) = (None, Gaps::default(), true);
         self.follow_rewinds();
         let (group, pace) = (self.group.clone(), self.group.client().pace());
-        let mut opener = Opener::resuming(&self.cursors, (self.delivery.mode, self.mode), pace);
+        for (channel, start) in self.delivery.take_modes() {
+            self.cursors.entry(channel).and_modify(|next| *next = start.min(*next));
+        }
+        let mut opener = Opener::resuming(&self.cursors, (&self.delivery.modes, self.mode), pace);
+        opener.windows.extend(&self.screens);
         opener.routing = Routing::Reopen;
         self.opening = Some(spawn(async move {
             let opened = opener.run(group.clone()).await?;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{RemoteHandle, select_all};
 use guildhall_protocol::limits::STATUS_PERIOD;
-use guildhall_protocol::{Head, Operation, Statement};
+use guildhall_protocol::{Head, Modes, Operation, Statement, StreamId};
 use tokio::time::{Instant, Sleep, sleep};
 
 use crate::query::Query;
@@ -57,15 +57,15 @@ struct Shown {
 impl Shown {
     async fn ask(
         group: Group,
-        held: Vec<Head>,
+        (held, channels): (Vec<Head>, Vec<StreamId>),
         before: Vec<Head>,
         is_first: bool,
     ) -> Result<Self, Error> {
         let routing = Routing::Check { is_first };
-        let mut query =
-            Query::new(Operation::check(&held), routing, move |verifier, ask, signed| {
-                verifier.check(ask, &held, signed)
-            });
+        let check = Operation::Check { held: Operation::digest_of(&held), channels };
+        let mut query = Query::new(check, routing, move |verifier, ask, signed| {
+            verifier.check(ask, &held, signed)
+        });
         let (mut statement, disputed) = (group.exchange(&mut query).await?, group.disputed());
         statement.heads.retain(|head| !disputed.contains(&head.stream));
         Ok(Self { statement, before })
@@ -171,13 +171,16 @@ impl SpotChecks {
         began.checked_add(wait).into_iter().chain(early).min()
     }
 
-    fn begin(&mut self, group: &Group) {
+    fn begin(&mut self, group: &Group, modes: &Modes) {
         (self.planned, self.is_hastened) = (Self::plan(group), false);
         self.early = self.looks_live.then(|| Self::plan_early(group)).flatten();
         let before = group.reader().heads.all().map(|it| it.head).collect();
-        let held = group.reader().heads.proven.values().map(|it| it.head).collect();
+        let channels = Vec::from_iter(modes.channels.iter().map(|(channel, _)| *channel));
+        let mut held = Vec::from_iter(group.reader().heads.proven.values().map(|it| it.head));
+        held.retain(|it| !it.stream.is_channel() || channels.binary_search(&it.stream).is_ok());
         let (check, outcome) =
-            Shown::ask(group.clone(), held, before, self.lapse.is_some()).remote_handle();
+            Shown::ask(group.clone(), (held, channels), before, self.lapse.is_some())
+                .remote_handle();
         tokio::spawn(check);
         self.under_way.truncate(1);
         self.under_way.push((Instant::now(), outcome));
@@ -185,9 +188,9 @@ impl SpotChecks {
 
     /// Waits for the next one to end or to be overdue, or until receipts are to be compared. Safe to cancel.
     /// It fails once the tail is overdue with what it [owes](Self::compare_heads).
-    pub async fn next(&mut self, group: &Group) -> Result<(), End> {
+    pub async fn next(&mut self, group: &Group, modes: &Modes) -> Result<(), End> {
         if self.is_hastened {
-            self.begin(group);
+            self.begin(group, modes);
         }
         let (outcome, index) = loop {
             let (compared_at, is_any) = (self.lacked.0 + GRACE, !self.under_way.is_empty());
@@ -206,7 +209,7 @@ impl SpotChecks {
             } else if due.is_none() {
                 return Ok(());
             }
-            self.begin(group);
+            self.begin(group, modes);
             // Under a long time limit, a check that is held up would never fail.
             if self.under_way[0].0.elapsed() > GRACE && std::mem::take(&mut self.is_answered) {
                 return Ok(());

@@ -31,6 +31,8 @@ pub(crate) struct Heads {
     pub hindsight: Hindsight,
     /// For each stream whose floor has been [checked](crate::Group::check_floor), the user's admission.
     pub admitted: BTreeMap<StreamId, u64>,
+    /// The user's admission to the group, if that is known well enough for their floors in channels.
+    pub own_join: Option<u64>,
 }
 
 /// [`Heads`] with each statement written once.

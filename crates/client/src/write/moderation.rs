@@ -129,7 +129,7 @@ impl Group {
     }
 
     /// Pauses the invite, bans its [raiders](Self::raiders), and purges their messages and names
-    /// since that time. For a raid on the group it also purges in each circle that the user
+    /// since that time. For a raid on the group it also purges in every channel, and each circle that the user
     /// moderates. It goes on past what the user may not do, and names that.
     /// After an error it can be repeated, and does what is left.
     pub async fn clear_raid(&self, raid: &Raid) -> Result<Cleared, Error> {
@@ -150,20 +150,20 @@ impl Group {
         // They wrote until they were banned, so the history is read again.
         let (raiders, mut cleared) = (raiders.into_keys().collect(), Cleared::default());
         let (snapshot, is_group) = (self.snapshot().await?, raid.stream == self.id().stream());
-        for stream in snapshot.streams().iter().filter(|it| is_group || it.id() == raid.stream) {
-            match stream.member().role {
-                Role::Member => cleared.unmoderated.push(stream.id()),
+        let streams = self.all_streams(&snapshot).await?;
+        for (stream, role) in streams.into_iter().filter(|it| is_group || it.0 == raid.stream) {
+            match role {
+                Role::Member => cleared.unmoderated.push(stream),
                 _ => {
                     let Traces { texts, lasting, unsettings } =
-                        self.traces_of(stream.id(), &raiders, raid.since).await?;
+                        self.traces_of(stream, &raiders, raid.since).await?;
                     let contents = [purges(&texts), unsettings].concat();
-                    let refused =
-                        self.write_allowed(stream.id(), &contents, is_beyond_rights).await?;
+                    let refused = self.write_allowed(stream, &contents, is_beyond_rights).await?;
                     cleared.lasting.extend(lasting);
                     let left =
                         refused.iter().flat_map(|it| it.content.purged().into_owned()).flatten();
                     cleared.purged += texts.len() - left.count();
-                    cleared.unpurged.extend(refused.first().map(|_| stream.id()));
+                    cleared.unpurged.extend(refused.first().map(|_| stream));
                 }
             }
         }
@@ -172,6 +172,7 @@ impl Group {
 
     /// Purges the messages and names of `authors` from the time `since` and the user's floor on, and
     /// says how many. It removes the application keys that they set last. After an error it can be repeated.
+    /// For the group-wide stream it does so in every channel too.
     pub async fn purge_authors(
         &self,
         stream: StreamId,
@@ -188,9 +189,22 @@ impl Group {
         authors: &BTreeSet<PublicKey>,
         since: Time,
     ) -> Result<Cleared, Error> {
-        let Traces { texts, lasting, unsettings } = self.traces_of(stream, authors, since).await?;
-        self.write_all(stream, &[purges(&texts), unsettings].concat()).await?;
-        Ok(Cleared { purged: texts.len(), lasting, ..Cleared::default() })
+        let channels =
+            if stream == self.id().stream() { self.channels().await? } else { Vec::new() };
+        let mut cleared = Cleared::default();
+        for stream in [stream].into_iter().chain(channels.into_iter().map(|(channel, _)| channel)) {
+            let clear = async {
+                let traces = self.traces_of(stream, authors, since).await?;
+                let contents = [purges(&traces.texts), traces.unsettings].concat();
+                self.write_all(stream, &contents)
+                    .await
+                    .map(|()| (traces.texts.len(), traces.lasting))
+            };
+            let (purged, lasting) = clear.await.map_err(|it| it.after_changes(cleared.purged))?;
+            cleared.purged += purged;
+            cleared.lasting.extend(lasting);
+        }
+        Ok(cleared)
     }
 
     async fn traces_of(

@@ -22,7 +22,7 @@ impl Group {
         self.write_all(stream, &retractions).await.map(|()| retractions.len())
     }
 
-    /// [Retracts all](Self::retract_all) in a circle, or in the group and each of the user's circles,
+    /// [Retracts all](Self::retract_all) in a circle, or in the group, its channels and each of the user's circles,
     /// and then leaves. A circle that they have left before is out of their reach.
     pub async fn retract_and_leave(&self, stream: StreamId) -> Result<(usize, Receipt), Error> {
         let (snapshot, is_group) = (self.snapshot().await?, stream == self.id().stream());
@@ -31,8 +31,9 @@ impl Group {
         }
         self.writes().record.withdraw_texts(|it| is_group || it == stream);
         let mut count = 0;
-        for left in snapshot.streams().iter().filter(|it| is_group || it.id() == stream) {
-            count += self.retract_all(left.id()).await.map_err(|it| it.after_changes(count))?;
+        let streams = self.all_streams(&snapshot).await?;
+        for (left, _) in streams.into_iter().filter(|it| is_group || it.0 == stream) {
+            count += self.retract_all(left).await.map_err(|it| it.after_changes(count))?;
         }
         Ok((count, self.leave(stream).await.map_err(|it| it.after_changes(count))?))
     }

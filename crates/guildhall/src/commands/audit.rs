@@ -24,7 +24,7 @@ pub struct Audit {
 
 impl Audit {
     pub async fn run(self, account: &mut Account) -> Outcome {
-        let visit = account.visit(&self.place).await?;
+        let visit = account.visit_any(&self.place).await?;
         let style =
             ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} commits, {eta} left");
         // It draws on standard error, and only if that is a terminal.

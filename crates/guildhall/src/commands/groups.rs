@@ -12,7 +12,7 @@ use crate::failure::{Failure, Outcome};
 use crate::names::short;
 use crate::output::{Output, quoted, timestamp};
 use crate::store::Hold;
-use crate::visit::{Visit, check_name};
+use crate::visit::{Visit, check_name, own_streams};
 
 #[derive(clap::Subcommand)]
 pub enum GroupCommand {
@@ -189,7 +189,6 @@ impl CircleCommand {
             }
             Self::List { .. } => visit
                 .circles()
-                .iter()
                 .try_for_each(|circle| output.emit(stream_json(circle), stream_line(circle))),
         }
     }
@@ -222,7 +221,7 @@ async fn show(output: Output, Visit { group, snapshot, .. }: &Visit) -> Outcome 
     lines.extend(
         standby.map(|it| format!("Standby: server {}, which reads every circle", short(it))),
     );
-    lines.extend(snapshot.streams().iter().map(|stream| format!("Stream {}", stream_line(stream))));
+    lines.extend(own_streams(snapshot).map(|stream| format!("Stream {}", stream_line(stream))));
     match standby {
         _ if chain.owner() != group.client().user() => {}
         Some(_) => super::standby::introduce_owner(output, group, &chain).await,
@@ -238,7 +237,7 @@ async fn show(output: Output, Visit { group, snapshot, .. }: &Visit) -> Outcome 
         "standby": standby,
         "server": card.map(|card| card.hint.to_string()),
         "tenures": chain.tenures(),
-        "streams": snapshot.streams().iter().map(stream_json).collect::<Vec<_>>(),
+        "streams": own_streams(snapshot).map(stream_json).collect::<Vec<_>>(),
     });
     output.emit_lines(value, lines)
 }

@@ -86,7 +86,7 @@ impl Join {
             return refused;
         }
         let tenure = snapshot.statement().value.tenure;
-        let streams = snapshot.streams().iter();
+        let streams = crate::visit::own_streams(&snapshot);
         let joined = format!("Joined {}, verified up to tenure {tenure}", link.group);
         let mut printed = output.emit_lines(
             json!({

@@ -61,11 +61,11 @@ impl MessageCommand {
         let (done, receipt) = match self {
             Self::Send { place, text, content_type } => {
                 let body = body(&text)?;
-                let visit = account.visit(&place).await?;
+                let visit = account.visit_any(&place).await?;
                 ("Sent", visit.group.send(visit.stream, &content_type, body.into()).await?)
             }
             Self::Retract { place, position: None, .. } => {
-                let visit = account.visit(&place).await?;
+                let visit = account.visit_any(&place).await?;
                 let count = visit
                     .group
                     .retract_all(visit.stream)
@@ -75,7 +75,7 @@ impl MessageCommand {
                 return Ok(());
             }
             Self::Retract { place, position: Some(position), .. } => {
-                let visit = account.visit(&place).await?;
+                let visit = account.visit_any(&place).await?;
                 ("Retracted", visit.group.retract(visit.stream, position).await?)
             }
             Self::Purge { place, author, since, .. } if !author.is_empty() => {
@@ -96,7 +96,7 @@ async fn purge_authors(
     named: &[String],
     since: Option<values::Since>,
 ) -> Outcome {
-    let (visit, mut authors) = (account.visit(place).await?, BTreeSet::new());
+    let (visit, mut authors) = (account.visit_any(place).await?, BTreeSet::new());
     if visit.state().member().role == Role::Member {
         return Err(Error::Refused(Refusal::NotAllowed).into());
     }

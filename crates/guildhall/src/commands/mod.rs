@@ -3,6 +3,7 @@
 mod admin;
 mod audit;
 mod backup;
+mod channels;
 mod founding;
 mod front_status;
 mod governance;
@@ -54,8 +55,8 @@ const TIMEOUT: Duration = Duration::from_secs(20);
 const AFTER_HELP: &str = "\
 Start with `guildhall demo`, or with `guildhall join LINK` if you were sent an invite.
 
-A PLACE is GROUP, or GROUP/CIRCLE. Groups, circles and users go by their name or by the first four
-or more digits of their id, if that fits only one. A SERVER is KEY@HOST:PORT,...
+A PLACE is GROUP, GROUP/CHANNEL or GROUP/CIRCLE. These and users go by their name or by the first
+four or more digits of their id, if that fits only one. A SERVER is KEY@HOST:PORT,...
 
 Exit codes: 0 done, 1 a local file or port, 2 usage, 3 unreachable, 4 invite not valid,
 5 a server lied, 6 refused, 7 the write's outcome is unknown, 8 partly done.";
@@ -139,6 +140,9 @@ enum UserCommand {
     /// Found, list, inspect and reopen groups
     #[command(subcommand)]
     Group(groups::GroupCommand),
+    /// Create, list, follow and archive channels, which every member can read
+    #[command(subcommand)]
+    Channel(channels::ChannelCommand),
     /// Create and list circles, which only their own members can see
     #[command(subcommand)]
     Circle(groups::CircleCommand),
@@ -235,6 +239,7 @@ impl UserCommand {
             Self::History(command) => command.run(account).await,
             Self::Lost(command) => command.run(account).await,
             Self::Group(command) => command.run(account).await,
+            Self::Channel(command) => command.run(account).await,
             Self::Circle(command) => command.run(account).await,
             Self::Invite(command) => command.run(account).await,
             Self::Members(command) => command.run(account).await,

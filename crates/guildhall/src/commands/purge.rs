@@ -12,7 +12,7 @@ use crate::output::Output;
 use crate::visit::Place;
 
 pub async fn positions(account: &mut Account, place: &Place, named: Vec<Positions>) -> Outcome {
-    let visit = account.visit(place).await?;
+    let visit = account.visit_any(place).await?;
     let (purges, head) = (purges(named), visit.state().readable().end - 1);
     if visit.state().member().role == Role::Member {
         return Err(Error::Refused(Refusal::NotAllowed).into());

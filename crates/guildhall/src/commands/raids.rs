@@ -118,8 +118,8 @@ async fn made_with(visit: &Visit, invite: PublicKey) -> Result<Vec<(StreamId, Pu
     let mut found = Vec::new();
     let own = invites_of(visit.stream).await?.into_iter().find(|it| it.0 == invite);
     let Some((_, making)) = own else { return Ok(found) };
-    for circle in visit.snapshot.streams().iter().map(|it| it.id()) {
-        if circle != visit.stream && circle != visit.group.id().stream() {
+    for circle in visit.circles().map(|it| it.id()) {
+        if circle != visit.stream {
             let invites = invites_of(circle).await?.into_iter();
             found.extend(invites.filter(|it| it.1 == making).map(|it| (circle, it.0)));
         }

@@ -122,8 +122,13 @@ impl Screen {
                 let streams = snapshot.streams().iter();
                 self.disputed = snapshot.disputed().into();
                 self.floors = streams.clone().map(|it| (it.id(), it.readable().start)).collect();
-                self.streams
-                    .extend(streams.map(|stream| (stream.id(), stream.settings().name.clone())));
+                let own = crate::visit::own_streams(&snapshot);
+                self.streams.extend(own.map(|it| (it.id(), it.settings().name.clone())));
+                if !output.json && streams.clone().any(|it| !self.streams.contains_key(&it.id())) {
+                    // In an outage, a channel stands without its name.
+                    let channels = self.group.channels().await.unwrap_or_default();
+                    self.streams.extend(channels.into_iter().map(|(id, row)| (id, row.name)));
+                }
                 String::new()
             }
             Event::Reachable(is_reachable) if output.json => {
@@ -213,7 +218,7 @@ fn json_lines(commits: &[Commit]) -> String {
 
 #[derive(clap::Args)]
 pub struct Tail {
-    /// GROUP for all your streams in it, or GROUP/CIRCLE for one
+    /// GROUP for your circles and the channels that you follow too, or one of those. A channel is then followed
     place: Place,
     /// How many of each stream's newest commits to start with. With --light, how many messages
     #[arg(long, short = 'n', value_name = "N", default_value_t = 20)]
@@ -232,7 +237,7 @@ pub struct Tail {
 
 impl Tail {
     pub async fn run(self, account: &mut Account) -> Outcome {
-        let visit = match account.visit(&self.place).await {
+        let visit = match account.visit_any(&self.place).await {
             Err(refusal) if self.resume && refusal.kind == Kind::Refused => {
                 return tell_outsider(account).await.and(Err(refusal));
             }
@@ -246,7 +251,12 @@ impl Tail {
         };
         let mode = if self.light { TailMode::Messages } else { TailMode::Full };
         let tail = (!self.no_follow).then_some(mode);
-        let streams = Some(visit.snapshot.streams().iter().map(|stream| stream.id()).collect());
+        let mut streams = Vec::from_iter(visit.snapshot.streams().iter().map(|it| it.id()));
+        if !streams.contains(&visit.stream) {
+            visit.group.follow(visit.stream)?;
+            streams.push(visit.stream);
+        }
+        let streams = Some(streams);
         let view = View { first_screen: self.last, streams, tail };
         let mut session = visit.group.select(None, &view, selection.clone()).await?;
         // A removal since the visit is told only of a stream that has been read.
@@ -415,7 +425,7 @@ pub struct History {
 
 impl History {
     pub async fn run(self, account: &mut Account) -> Outcome {
-        let visit = account.visit(&self.place).await?;
+        let visit = account.visit_any(&self.place).await?;
         let readable = visit.state().readable();
         if self.from.is_some_and(|from| from < readable.start) {
             account.output.warn(format_args!("your history starts at position {}", readable.start));

@@ -70,12 +70,18 @@ fn key(text: &str) -> Result<Setting, &'static str> {
 
 impl SettingsCommand {
     pub async fn run(self, account: &mut Account) -> Outcome {
-        let visit = account.visit(&self.place).await?;
+        let visit = account.visit_any(&self.place).await?;
         let heir = match &self.heir {
             Some(user) => Some(Some(visit.find_user(user).await?.key)),
             None => self.no_heir.then_some(None),
         };
+        let is_fixed =
+            [self.name.is_some(), self.history.is_some(), self.guarded.is_some(), heir.is_some()];
         match self.place.circle {
+            _ if visit.channel.is_some() && is_fixed.contains(&true) => {
+                return Err(Failure::usage("a channel has no heir, the group's guard, and the history that it was made with")
+                    .next("to change its name, use `guildhall channel rename`"));
+            }
             None if heir.is_some() => {
                 return Err(Failure::usage("only a circle has an heir").next("name GROUP/CIRCLE"));
             }
@@ -104,7 +110,12 @@ impl SettingsCommand {
         let changes: Vec<_> =
             single.into_iter().flatten().chain(rules).chain(self.key).chain(removed).collect();
         if changes.is_empty() {
-            return show(account.output, visit.state().settings(), self.place.circle.is_some());
+            let mut settings = Settings::clone(visit.state().settings());
+            if let Some((row, _)) = &visit.channel {
+                settings.name.clone_from(&row.name);
+                settings.rules.guarded = visit.snapshot.streams()[0].settings().rules.guarded;
+            }
+            return show(account.output, &settings, self.place.circle.is_some());
         }
         for change in &changes {
             Content::Set(change.clone()).check_size().map_err(Error::from)?;

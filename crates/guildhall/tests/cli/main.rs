@@ -4,6 +4,7 @@ mod administration;
 mod backups;
 mod balancer;
 mod certificates;
+mod channels;
 #[cfg(target_os = "linux")]
 mod data_limit;
 mod dead_connections;

@@ -218,6 +218,7 @@ impl Upstreams {
 /// A stream that is joined brings its settings, even if nothing is wanted of it.
 fn wants_of(group: GroupId, open: &Open) -> BTreeMap<StreamId, Want> {
     let joined = open.joins.iter().map(|join| join.stream).chain([group.stream()]);
+    let joined = joined.chain(open.channels.iter().map(|(channel, _)| *channel));
     let bare = joined.map(|stream| Want { stream, known: None, window: Window::NONE });
     bare.chain(open.wants.iter().copied()).map(|want| (want.stream, want)).collect()
 }

@@ -204,6 +204,7 @@ mod tests {
             membership: MapProof(Vec::new()),
             seal: None,
             known: None,
+            below_floor: None,
             page: Some(Page { span, skips: <_>::default(), purges: Vec::new() }),
         };
         cache.keep(&chain, (&ask, stream), &key(TENURE).sign(statement), &[part]);

@@ -1,6 +1,7 @@
 //! What a stream's commits add up to. It follows `docs/spec/protocol.md`, and shares no code with the
 //! product's fold.
 
+mod channels;
 mod map;
 mod moderation;
 mod rows;
@@ -37,6 +38,10 @@ pub enum Breach {
     StolenKey,
     /// It broke one of the stream's [`Rules`], or an invite's pause or rate.
     BrokenRule,
+    /// In a channel, its author was not in the group by its citation.
+    Stranger,
+    /// Its citation fell, lies beyond the group-wide stream, or is from before the channel was listed.
+    FalseCitation,
 }
 
 impl Breach {
@@ -47,7 +52,8 @@ impl Breach {
                 Rule::Private
             }
             Self::EarlyExpiry => Rule::Timely,
-            Self::BrokenRule => Rule::Fold,
+            Self::Stranger => Rule::Private,
+            Self::BrokenRule | Self::FalseCitation => Rule::Fold,
         }
     }
 }
@@ -69,6 +75,7 @@ pub struct State<'a> {
     roster_root: MapRoot,
     bans_root: MapRoot,
     invites_root: MapRoot,
+    channels: channels::Channels,
     /// The users whose rows have changed, for the caller to take.
     pub changed: Vec<UserNumber>,
     /// Each breach so far, with its position.
@@ -93,6 +100,7 @@ impl<'a> State<'a> {
             roster_root,
             bans_root,
             invites_root,
+            channels: Default::default(),
             changed,
             breaches,
         }
@@ -113,6 +121,7 @@ impl<'a> State<'a> {
             roster: digest(&self.roster_root.root()),
             bans: digest(&self.bans_root.root()),
             invites: digest(&self.invites_root.root()),
+            channels: digest(&self.channels.root.root()),
         }
     }
 
@@ -127,6 +136,11 @@ impl<'a> State<'a> {
                 self.settings.set(Setting::FullHistory(full_history), position);
                 self.admit(owner, Role::Owner, profile, place);
             }
+            Fact::BeginChannel { full_history, format, .. } => {
+                self.settings.format = format;
+                self.settings.set(Setting::FullHistory(full_history), position);
+            }
+            Fact::Channel(ref change) => self.channels.apply(position, change),
             Fact::Set(setting) => self.set(setting, position),
             Fact::Join { user, invite, ref profile } => {
                 self.use_invite(invite, false, place);
@@ -242,6 +256,7 @@ impl<'a> State<'a> {
         if let Some(user) = self.named.remove(&position) {
             self.change_row(user, |row| _ = row.naming.take_if(|it| it.0 == position));
         }
+        self.channels.unname(position);
         let none = text_digest(b"");
         for (at, blank) in
             self.texts_at.into_iter().zip([Setting::Name(none), Setting::Topic(none)])

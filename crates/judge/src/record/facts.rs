@@ -70,6 +70,16 @@ pub enum Setting {
     Closed(bool),
 }
 
+/// A change to a group's list of channels.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChannelFact {
+    pub channel: Key,
+    /// The salted hash of its new name, unless that is empty.
+    pub name: Option<[u8; 32]>,
+    /// If there is one, the name stays.
+    pub is_archived: Option<bool>,
+}
+
 /// What a commit does.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fact {
@@ -138,6 +148,13 @@ pub enum Fact {
         tenure: u32,
         first_lost: u64,
     },
+    Channel(Box<ChannelFact>),
+    /// A channel's first commit.
+    BeginChannel {
+        channel: Box<Key>,
+        full_history: bool,
+        format: u8,
+    },
 }
 
 /// One commit.
@@ -150,4 +167,6 @@ pub struct Slot {
     /// Of a message that is not withheld, a purge, a removal, or a change of a setting or a name.
     pub author: Option<UserNumber>,
     pub fact: Fact,
+    /// In a channel, the last group-wide position that it was judged by, if that has moved.
+    pub cited: Option<u64>,
 }

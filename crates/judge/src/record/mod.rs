@@ -10,7 +10,9 @@ mod starting;
 
 use std::hash::Hasher;
 
-pub use facts::{Fact, Invite, Key, Keys, Names, Profile, Role, Setting, Slot, Stated};
+pub use facts::{
+    ChannelFact, Fact, Invite, Key, Keys, Names, Profile, Role, Setting, Slot, Stated,
+};
 pub use reads::{
     Attestation, Expect, Listing, Mode, ReadKind, Run, RunBuilder, Snapshot, Values, View,
 };

@@ -38,10 +38,11 @@ pub struct Values {
     pub members: u32,
     /// See [`crate::fold::Settings::digest`].
     pub settings: Digest,
-    /// The roots of the three maps.
+    /// The roots of the four maps.
     pub roster: Digest,
     pub bans: Digest,
     pub invites: Digest,
+    pub channels: Digest,
 }
 
 /// One stream in a snapshot.

@@ -48,6 +48,8 @@ pub struct StartingStream {
     pub expired: Bits,
     /// The bytes of the messages that have not expired.
     pub message_bytes: u64,
+    /// Of a channel: each position at which [`super::Slot::cited`] moved, and whereto.
+    pub citations: Vec<(u64, u64)>,
     /// The latest value of each application key.
     keys: BTreeMap<u64, Option<u64>>,
     /// Every other change of state, with its position and time.

@@ -1,5 +1,6 @@
 //! Holds each answer in a record against the models of the streams.
 
+mod channels;
 mod leaks;
 mod runs;
 mod snapshots;
@@ -82,7 +83,9 @@ impl<'a> Evidence<'a> {
             true => parts.into_iter().map(model).collect(),
             false => parts.into_par_iter().map(model).collect(),
         };
-        Self { context, record, streams }
+        let mut evidence = Self { context, record, streams };
+        evidence.rest_channels();
+        evidence
     }
 
     pub fn stream(&self, stream: StreamNumber) -> &StreamModel<'a> {
@@ -106,9 +109,13 @@ impl<'a> Evidence<'a> {
         (from, to): (Micros, Micros),
     ) -> bool {
         let (model, skew) = (self.stream(stream), self.record.skew);
+        let groupwide = self.context.groupwide(self.context.group_of(stream));
+        if model.is_channel() {
+            return model.saved_before(from - skew).is_some()
+                && self.was_surely_in(user, groupwide, (from, to));
+        }
         let stay = model.saved_before(from - skew).and_then(|saved| model.stay_at(user, saved));
         let Some(stay) = stay.filter(|_| model.slots.is_some()) else { return false };
-        let groupwide = self.context.groupwide(self.context.group_of(stream));
         if stream != groupwide
             && model.closings(user, &stay).next().is_some()
             && !self.was_surely_in(user, groupwide, (from, to))

@@ -46,12 +46,15 @@ impl Judge<'_> {
     fn check_window(&mut self, subject: Subject, run: &Run, head: u64, asked: u32) {
         let Run { stream, expect, ref positions, .. } = *run;
         let model = self.evidence.stream(stream);
-        let stay = model.stay_at(run.reader, head).filter(|_| head < model.length());
+        let start = if positions.is_empty() { u64::MAX } else { positions.start };
+        let stay = model.stay_from(run.reader, head, start).filter(|_| head < model.length());
         let Some(Stay { floor, .. }) = stay else { return };
         let (cut, has_any) = match expect {
             Expect::StartsAt(start) => (Expect::StartsAt(start.max(floor)), start <= head),
             Expect::EndsBefore(end) => (Expect::EndsBefore(end.min(head + 1)), end > floor),
         };
+        // In a channel the floor may lie just past the head.
+        let has_any = has_any && floor <= head;
         let problem =
             format_args!("{expect:?} of stream {stream} gave {positions:?} of {floor}..={head}");
         self.check(Rule::NoGaps, positions.is_empty() != (has_any && asked > 0), subject, problem);
@@ -65,12 +68,13 @@ impl Judge<'_> {
     fn check_is_whole(&mut self, subject: Subject, run: &Run) {
         let Run { stream, kind, ref positions, .. } = *run;
         let model = self.evidence.stream(stream);
-        let stay = model.stay_at(run.reader, positions.end.saturating_sub(1));
+        let stay = model.stay_from(run.reader, positions.end.saturating_sub(1), positions.start);
         match kind {
             // One that has its reader's removal is over, and does not last.
             ReadKind::LastingTail(_, at) if !self.evidence.context.is_lost(subject.group) => {
                 let saved = model.saved_before(at - self.evidence.record.skew).unwrap_or(0);
-                let owed = stay.map(|stay| stay.removed.unwrap_or(saved).min(saved));
+                let owed = stay
+                    .map(|stay| stay.end().map_or(saved, |end| saved.min(end.saturating_sub(1))));
                 let problem =
                     format_args!("a tail of {stream} stopped at {positions:?} of {saved}");
                 self.check(Rule::Delivered, Some(positions.end) > owed, subject, problem);
@@ -111,7 +115,7 @@ impl Judge<'_> {
         // To a reader who has come back, and may read it, a removal is history like any other.
         let stays = model.stays(run.reader);
         let is_history = |at: u64| stays.iter().any(|later| later.floor <= at && at < later.joined);
-        let mut removals = stays.iter().filter_map(|stay| stay.removed);
+        let mut removals = stays.iter().filter(|it| !it.is_borrowed).filter_map(|it| it.removed);
         let removal =
             removals.find(|at| skipped.iter().any(|it| it.contains(at)) && !is_history(*at));
         let owed = wanted.or(removal);

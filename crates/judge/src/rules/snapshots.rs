@@ -123,8 +123,9 @@ impl Judge<'_> {
         let problem = format_args!("stream {stream} at {head} showed {shown:x?}, not {folded:x?}");
         self.check(Rule::Fold, *shown == folded, subject, problem);
         let model = self.evidence.stream(stream);
-        let Some(stay) = model.stay_at(reader, head) else { return };
-        let is_fold = view.floor == stay.floor && Some(view.row) == model.row(reader, head);
+        let Some(stay) = model.stay_from(reader, head, view.floor) else { return };
+        let is_fold = view.floor == stay.floor
+            && (model.is_channel() || Some(view.row) == model.row(reader, head));
         let problem = format_args!(
             "the reader's row in stream {stream} at {head}, with floor {}, is not that of {stay:?}",
             view.floor
@@ -206,6 +207,12 @@ impl Judge<'_> {
             if group.slots.is_none() || evidence.stream(*stream).slots.is_none() {
                 continue;
             }
+            if let Some(cited) = evidence.stream(*stream).cited(*head) {
+                let holds = group_head.is_some_and(|view| cited <= view.head);
+                let problem = format_args!("at {head} channel {stream} cites beyond its cut");
+                self.check(Rule::Atomic, holds, subject, problem);
+                continue;
+            }
             let Dependence { joins, others } =
                 dependences.entry(*stream).or_insert_with(|| Dependence::new(evidence, *stream));
             let needed = joins[..joins.partition_point(|join| join.0 <= *head)].last();
@@ -235,7 +242,8 @@ impl Judge<'_> {
         let readers = evidence.record.snapshots.iter();
         let mut streams =
             FxHashMap::from_iter(readers.map(|one| ((one.group, one.reader), vec![])));
-        for (stream, model) in (0..).zip(&evidence.streams) {
+        // A snapshot has only the channels that were asked for.
+        for (stream, model) in (0..).zip(&evidence.streams).filter(|it| !it.1.is_channel()) {
             let group = evidence.context.group_of(stream);
             for user in model.users() {
                 streams.entry((group, user)).and_modify(|own| own.push(stream));

@@ -129,7 +129,9 @@ impl Judge<'_> {
                     self.check(Rule::Fold, sent.contains(&slot.entry), subject, problem);
                 }
             }
-            if stream != evidence.context.groupwide(group) {
+            if model.is_channel() {
+                self.check_citations(subject, stream);
+            } else if stream != evidence.context.groupwide(group) {
                 self.check_circle_follows_group(subject, stream);
             }
         }

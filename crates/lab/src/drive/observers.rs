@@ -86,7 +86,7 @@ impl Observer<'_> {
         let window = Window::newest(world.plan.scenario.clients.first_screen_commits);
         let streams = &streams[..streams.len().min(4 * STREAMS_MAX)];
         let wants = streams.iter().map(|&stream| Want { stream, known: None, window }).collect();
-        let open = Open { joins: Vec::new(), wants, tail: Some(TailMode::Full), home: None };
+        let open = Open { wants, tail: Some(TailMode::Full), ..Open::default() };
         self.ask("a snapshot and an idle tail", Operation::Open(open)).await;
         for (index, &stream) in streams.iter().enumerate() {
             let oldest = Window::From { start: 0, count: PAGE_SLOTS };

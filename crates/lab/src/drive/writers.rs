@@ -103,7 +103,7 @@ impl World {
             stream: author.stream,
             author: author.user,
             motive,
-            fact: translate::fact(&mut self.users(), Some(&entry)),
+            fact: translate::fact(&mut self.users(), stream, Some(&entry)),
             entry: long_digest(&entry.hashes(group, stream).entry.0),
             message_bytes,
             scheduled,

@@ -165,7 +165,11 @@ impl<'a> Folder<'a> {
     fn commit(&mut self, entry: Entry, time: Time) -> anyhow::Result<()> {
         let (position, account) = (self.account.length, &mut self.account);
         let Setup { plan, keys, .. } = *self.setup;
-        let fact = guildhall_judge::translate::fact(&mut Users(plan, keys), Some(&entry));
+        let fact = guildhall_judge::translate::fact(
+            &mut Users(plan, keys),
+            self.seed.tip().stream(),
+            Some(&entry),
+        );
         if let Content::Message { body, .. } = &entry.content {
             self.messages.push((position, body.len() as u16));
         }

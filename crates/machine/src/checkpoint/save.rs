@@ -12,7 +12,8 @@ use super::names::{self, Nameless};
 use super::parts::Parts;
 use super::table::{self, rows};
 use super::{
-    ROOT, Root, deposits, losses, orders, retries, seconds, spaces_of_stream, spaces_of_tenure,
+    ROOT, Root, channels, deposits, losses, orders, retries, seconds, spaces_of_stream,
+    spaces_of_tenure,
 };
 use crate::history::{Archive, BlockWriter, Purges, Stream};
 use crate::{FORMAT, Group, Refusals, TenureId, TenureState, View, diff};
@@ -164,7 +165,7 @@ impl Saver<'_> {
         if !new.has_unsaved() && old.is_some_and(is_same) {
             return Ok(());
         }
-        let spaces @ [_, space, names, _] = spaces_of_stream(new.space);
+        let spaces @ [_, space, names, _, listed] = spaces_of_stream(new.space);
         self.archive.save_blocks(new, &mut self.blocks)?;
         self.saved.streams.push((tenure, new.clone()));
         // Pending purges do not tell, since a copier stores the blocks and forgets those by itself.
@@ -176,6 +177,12 @@ impl Saver<'_> {
             self.saved.to_erase.extend(spaces);
         }
         names::save(&mut self.tables, names, old_names, new.state());
+        channels::save(
+            self.output(),
+            listed,
+            old.map(|it| &it.state().channels),
+            &new.state().channels,
+        );
         let mut header = new.save();
         let State { roster, bans, invites, .. } = &mut header.state;
         drop((take(roster), take(bans), take(invites)));

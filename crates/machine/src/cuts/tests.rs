@@ -136,7 +136,13 @@ fn a_promised_copy_can_be_reopened_while_a_purge_is_on_its_way() {
     pair.say(wide());
     let slot = &mut pair.streams.get_mut(&wide()).unwrap().1[1];
     let hashes = slot.entry().unwrap().hashes(id().group, wide());
-    *slot = Slot::Withheld { time: NOW, author: hashes.author, entry: hashes.entry, purge: 2 };
+    *slot = Slot::Withheld {
+        time: NOW,
+        author: hashes.author,
+        entry: hashes.entry,
+        changes: vec![],
+        purge: 2,
+    };
     assert!(pair.send(&[(wide(), 1)], NextStep::Wait));
     assert_eq!(pair.kept(), Ok(before));
     assert!(pair.send(&[], pair.cut()));

@@ -2,6 +2,7 @@
 
 mod archive;
 mod block;
+mod floors;
 mod foreign;
 mod leaves;
 mod links;

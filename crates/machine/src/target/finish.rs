@@ -131,6 +131,7 @@ impl Group {
         };
         self.member(&self.tenure.chain.owner()).is_some_and(|owner| owner.role == Role::Owner)
             && !self.has_outsiders()
+            && self.missing_channels().next().is_none()
             && self.digest_of(end) == *heads
             && self.streams.values().all(whole)
     }

@@ -60,7 +60,7 @@ impl Group {
         let (mut homes, mut notice, mut most_circles) = (Vec::new(), None, 0);
         stream
             .begin_import(
-                &tenure.chain,
+                (&tenure.chain, self.basis_of(run.stream).as_deref()),
                 (slots, links),
                 cited,
                 (Time::MIN, refuses_repeats),
@@ -91,6 +91,7 @@ impl Group {
         self.sealed += usize::from(was_open && stream.tip().tenure() == tenure.id.number);
         match stream.tip().is_group_wide() {
             true => self.homes.follow_contacts(homes),
+            false if run.stream.is_channel() => {}
             false => self.circles.follow(run.stream, stream.state(), &old_invites),
         }
         if let Some(hint) = notice {

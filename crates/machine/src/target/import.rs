@@ -113,7 +113,9 @@ impl View {
         if goings.has_removal_without_cause() {
             return Some(self.reject(group, Fault::Removal, changes));
         }
-        for checked in runs {
+        let mut in_order = Vec::from_iter(runs);
+        in_order.sort_by_key(|checked| checked.run.stream.is_channel());
+        for checked in in_order {
             match self.import_run(&mut group, checked)? {
                 Ok(new) => {
                     bytes += new.0.len();
@@ -151,13 +153,14 @@ impl View {
     }
 
     /// Adds what is new of a run to `group`, and returns that. `None` if the run does not begin
-    /// where its stream ends.
+    /// where its stream ends, or cites beyond the group-wide stream.
     fn import_run(&mut self, group: &mut Group, checked: &Checked) -> Option<Result<Slots, Fault>> {
         let (stream, size) = (checked.run.stream, group.received(&checked.run.stream));
         let new = self.new_slots(&checked.run, size)?;
         if new.0.is_empty() {
             return Some(Ok(new));
         }
+        (checked.run.citation() <= group.group_wide().map_or(0, |it| it.size())).then_some(())?;
         if let Some(spare) = self.groups.get(&group.id().spare())
             && group.pass(spare, checked, &new).is_none()
         {

@@ -205,7 +205,8 @@ pub(super) fn apply_purges(commits: &mut [Commit]) {
                 let Header { class, time, author, entry, .. } = commit.header;
                 let is_shown = class == Class::Message && commit.entry().is_some();
                 if is_shown && commit.is_purged_by(&purge[0]) {
-                    commit.slot = Slot::Withheld { time, author, entry, purge: purge[0].index() };
+                    let (changes, purge) = (commit.slot.changes().to_vec(), purge[0].index());
+                    commit.slot = Slot::Withheld { time, author, entry, changes, purge };
                 }
             }
         }
@@ -276,9 +277,14 @@ impl Verifier<'_> {
             Content::Loss { owner, .. } => {
                 owner.is_none_or(|it| it.user == tenure.owner && header.stream == group.stream())
             }
+            Content::Channel(_) => header.stream == group.stream(),
+            Content::BeginChannel(policy) => {
+                header.position == 0 && header.stream.channel_policy() == Some(*policy)
+            }
             Content::Add { .. } => header.stream != group.stream(),
             _ => true,
         };
+        let possible = possible && entry.content.may_be_in(header.stream);
         ensure(possible && entry.check_form(header.time).is_ok(), Lie::Entry)?;
         ensure(!entry.content.is_by_authority() || entry.author == tenure.key, Lie::Author)?;
         if let Content::Seal { position, previous, server } = entry.content {

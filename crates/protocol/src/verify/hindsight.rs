@@ -107,7 +107,7 @@ impl Hindsight {
 
     fn check_right(&mut self, chain: &Chain, commit: &Commit) -> Result<(), Lie> {
         let header = commit.header();
-        if header.position == 0 {
+        if header.position == 0 && !header.stream.is_channel() {
             let start = Rights {
                 last: header.previous,
                 roles: BTreeMap::new(),

@@ -1,9 +1,9 @@
-//! Pages of a roster, of bans or of invites.
+//! Pages of a roster, of bans, of invites or of channels.
 
 use super::{Lie, Verifier, ensure};
 use crate::{
-    Ask, Frame, Hash, Head, Indexed, Invite, LinkFault, Listing, MapName, Member, Numbering,
-    Operation, PublicKey, Roots, Tagged,
+    Ask, Channel, Frame, Hash, Head, Indexed, Invite, LinkFault, Listing, MapName, Member,
+    Numbering, Operation, PublicKey, Roots, StreamId, Tagged,
 };
 
 /// Rows in the order of their keys' hashes.
@@ -13,6 +13,7 @@ pub enum Rows {
     Roster(Vec<(PublicKey, Member)>),
     Bans(Vec<(PublicKey, u64)>),
     Invites(Vec<(PublicKey, Invite)>),
+    Channels(Vec<(StreamId, Channel)>),
 }
 
 impl Rows {
@@ -22,6 +23,7 @@ impl Rows {
             Self::Roster(rows) => rows.is_empty(),
             Self::Bans(rows) => rows.is_empty(),
             Self::Invites(rows) => rows.is_empty(),
+            Self::Channels(rows) => rows.is_empty(),
         }
     }
 }
@@ -64,6 +66,7 @@ impl Indexed for VerifiedListing {
             Rows::Roster(rows) => rows.iter_mut().for_each(|it| it.1.renumber(numbering)),
             Rows::Bans(rows) => rows.iter_mut().for_each(|it| it.1.renumber(numbering)),
             Rows::Invites(rows) => rows.iter_mut().for_each(|it| it.1.renumber(numbering)),
+            Rows::Channels(rows) => rows.iter_mut().for_each(|it| it.1.renumber(numbering)),
         }
     }
 }
@@ -92,6 +95,15 @@ impl Verifier<'_> {
             (MapName::Bans, Listing::Bans(proof)) => proof.rows(roots.bans, paths).map(Rows::Bans),
             (MapName::Invites, Listing::Invites(proof)) => {
                 proof.rows(roots.invites, paths).map(Rows::Invites)
+            }
+            (MapName::Channels, Listing::Channels(proof)) => {
+                let rows = proof.rows(roots.channels, paths).or(Err(Lie::Rows))?;
+                let rows = Vec::from_iter(rows.into_iter().map(|(id, row)| (StreamId(id.0), row)));
+                ensure(
+                    rows.iter().all(|(id, row)| id.is_channel() && !row.is_stripped()),
+                    Lie::Rows,
+                )?;
+                Ok(Rows::Channels(rows))
             }
             _ => return Err(Lie::Shape),
         };

@@ -1,6 +1,7 @@
 //! A reader's checks. Each returns a type that nothing else can make, so holding one is proof
 //! that the checks were passed.
 
+mod channels;
 mod commits;
 mod hindsight;
 mod homes;

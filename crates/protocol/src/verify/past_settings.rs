@@ -83,7 +83,7 @@ impl PastSettings {
         let (mut policy, mut root) = (Trace::new(start.policy, Lie::Membership), start.root);
         for commit in page.iter().filter(|commit| !commit.is_among_skipped_settings) {
             match commit.entry().map(|entry| &entry.content) {
-                Some(Content::Create { .. }) => {
+                Some(Content::Create { .. } | Content::BeginChannel(_)) => {
                     retention_s.set(None);
                     policy.set(None);
                 }
@@ -102,7 +102,7 @@ impl PastSettings {
                 retention_s.claim(Some(signed.retention_s))?;
                 policy.claim(Some(signed.policy()))?;
             }
-            if commit.index() == joined && joined > 0 {
+            if commit.index() == joined && joined > 0 && !stream.id().is_channel() {
                 policy.claim(Some(if floor < joined {
                     Policy::Full
                 } else {

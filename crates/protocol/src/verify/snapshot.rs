@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use super::channels::{has_only_asked_channels, row_in_channel};
 use super::{Commit, Hindsight, Lie, Verifier, ensure};
 use crate::limits::{SNAPSHOT_PAGES_WEIGHT, SNAPSHOT_STREAMS_MAX};
 use crate::tree::Frontier;
@@ -24,6 +25,7 @@ pub struct VerifiedStream {
     placed_member: Placed<Member>,
     rows: Vec<(PublicKey, Placed<Member>)>,
     first_joined: u64,
+    admission: u64,
     seal: Option<Commit>,
     page: Vec<Commit>,
 }
@@ -38,6 +40,11 @@ impl VerifiedStream {
     /// the present one it is the authority's word, which only an open brings.
     pub fn first_joined(&self) -> u64 {
         self.numbering.position(self.first_joined)
+    }
+
+    /// The index of the commit that admitted the reader. For a channel it is a group-wide one.
+    pub fn admission(&self) -> u64 {
+        self.admission
     }
 
     /// The head.
@@ -60,7 +67,8 @@ impl VerifiedStream {
         &self.settings
     }
 
-    /// The reader's own row.
+    /// The reader's own row. In a channel it is made up: their role and keys in the group, and their
+    /// floor, at which they count as having joined.
     pub fn member(&self) -> &Placed<Member> {
         &self.placed_member
     }
@@ -182,7 +190,9 @@ impl Verifier<'_> {
         let Statement { heads, verdicts, .. } = self.answer(ask.digest(), &statement)?;
         let (wants, joins, first) = match &ask.operation {
             Operation::Open(open) => (&open.wants[..], open.joins.len(), ask.group.stream()),
-            Operation::Read(want) | Operation::Members { want, .. } if heads.len() == 1 => {
+            Operation::Read(want) | Operation::Members { want, .. }
+                if heads.len() == 1 + usize::from(want.stream.is_channel()) =>
+            {
                 (std::slice::from_ref(want), 0, want.stream)
             }
             _ => return Err(Lie::Shape),
@@ -202,17 +212,24 @@ impl Verifier<'_> {
                 .all(|verdict| matches!(verdict, Verdict::Joined | Verdict::Refused(_)))
             && heads.len() <= SNAPSHOT_STREAMS_MAX
             && [parts.len(), distinct.len()] == [heads.len(); 2]
-            && heads.first().is_none_or(|head| head.stream == first);
+            && heads.first().is_none_or(|head| head.stream == first)
+            && has_only_asked_channels(ask, heads);
         ensure(shaped, Lie::Shape)?;
 
         let wants: BTreeMap<_, _> = wants.iter().map(|want| (want.stream, want)).collect();
         let known: BTreeMap<_, _> = known.iter().map(|head| (head.stream, head)).collect();
         let (mut claims, mut weight) = (Vec::new(), 0);
         let mut streams = Vec::with_capacity(parts.len());
-        for (head, part) in heads.iter().zip(parts) {
+        // A read of a channel is followed by the group-wide state that it rests on, and returns none of that.
+        let basis = heads.iter().zip(parts).nth(1).filter(|_| first.is_channel());
+        let basis = basis
+            .map(|(head, part)| self.state(ask, head, (part, Window::NONE), None, &mut claims));
+        let basis = basis.transpose()?;
+        for (head, part) in heads.iter().zip(parts).take(parts.len() - basis.iter().len()) {
             let want = wants.get(&head.stream).copied();
             let window = want.map_or(Window::NONE, |want| want.window);
-            let mut stream = self.state(ask, head, (part, window), &mut claims)?;
+            let group = basis.as_ref().or(streams.first());
+            let mut stream = self.state(ask, head, (part, window), group, &mut claims)?;
             if let Some(&first) = returns.get(&head.stream) {
                 let Member { floor, joined, .. } = stream.member;
                 ensure((floor..joined).contains(&first), Lie::Membership)?;
@@ -284,30 +301,41 @@ impl Verifier<'_> {
         check(&header).map(|()| (header, tip, commits))
     }
 
+    /// A channel rests on the `group`-wide stream.
     fn state(
         &self,
         ask: &Ask,
         head: &Head,
         (part, window): (&StreamSnapshot, Window),
+        group: Option<&VerifiedStream>,
         claims: &mut Vec<Claim>,
     ) -> Result<VerifiedStream, Lie> {
         let (header, tip, page) = self.head(head, (part, window), claims)?;
         ensure(part.settings.digest() == tip.roots().settings, Lie::Settings)?;
         let numbering = Numbering::new(&part.settings, self.chain.current());
         ensure(numbering.fits(tip.size()) && !part.settings.is_stripped(), Lie::Settings)?;
-        let member = part.membership.value(tip.roots().roster, &ask.user).ok().flatten();
+        let group = group.filter(|_| head.stream.is_channel());
+        let member = match group {
+            Some(group) => Some(row_in_channel(group, &tip, part)?),
+            None => part.membership.value(tip.roots().roster, &ask.user).ok().flatten(),
+        };
+        ensure(group.is_some() == head.stream.is_channel(), Lie::Shape)?;
         let placed = |&Member { floor, joined, .. }: &Member| {
             // Whoever joined during the present run of full history reads from its start.
             let run = part.settings.full_since.filter(|&start| start <= joined);
             floor <= joined && joined <= head.position && run.is_none_or(|start| floor == start)
         };
-        let member = member.filter(|it| placed(it) && !it.is_stripped()).ok_or(Lie::Membership)?;
+        let member = member.filter(|it| group.is_some() || placed(it) && !it.is_stripped());
+        let member = member.ok_or(Lie::Membership)?;
         let rows = match &ask.operation {
-            Operation::Members { users, .. } => part.membership.rows_of(tip.roots().roster, users),
+            Operation::Members { users, want } if want.stream == head.stream && group.is_none() => {
+                part.membership.rows_of(tip.roots().roster, users)
+            }
             _ => Ok(Vec::new()),
         };
         let (rows, settings) = (rows.or(Err(Lie::Rows))?, part.settings.clone());
         ensure(rows.iter().all(|(_, row)| !row.is_stripped()), Lie::Rows)?;
+        let size = tip.size();
         Ok(VerifiedStream {
             header,
             tip,
@@ -315,7 +343,9 @@ impl Verifier<'_> {
             placed_member: numbering.place(member.clone()),
             rows: rows.into_iter().map(|(user, row)| (user, numbering.place(row))).collect(),
             numbering,
-            first_joined: member.joined,
+            // A channel that is followed for the first time starts with its first screen.
+            first_joined: if group.is_some() { size } else { member.joined },
+            admission: group.map_or(member.joined, |it| it.member.joined),
             member,
             seal: None,
             page,
@@ -327,7 +357,9 @@ impl Verifier<'_> {
         let (Member { floor, joined, .. }, tenure) = (&stream.member, self.chain.current().number);
         for commit in &stream.page {
             let (header, content) = (commit.header(), commit.entry().map(|entry| &entry.content));
-            if header.position == *joined {
+            if stream.id().is_channel() {
+                // Its floor is proven apart.
+            } else if header.position == *joined {
                 let is_then = header.time == stream.member.joined_at;
                 ensure(is_then && commit.admitter_of(ask.user).is_some(), Lie::Membership)?;
             } else if header.position == *floor {
@@ -388,13 +420,18 @@ fn check_descent(
     if known.position == stream.header.position {
         return ensure(*known == stream.head(), Lie::Fork);
     }
-    let Inclusion { header, peaks, closing } = proof.ok_or(Lie::Fork)?;
-    let mut prefix = Frontier::from_peaks(known.position, peaks).ok_or(Lie::Fork)?;
+    ensure(proof.is_some_and(|proof| is_included(known, proof, &stream.tip)), Lie::Fork)
+}
+
+/// Whether the history before `tip` begins with that of `known`.
+pub(super) fn is_included(known: &Head, proof: &Inclusion, tip: &Tip) -> bool {
+    let Inclusion { header, peaks, closing } = proof;
+    let Some(mut prefix) = Frontier::from_peaks(known.position, peaks) else { return false };
     let is_its_past = header.head() == *known && header.tree == prefix.root();
     #[cfg(feature = "planted")]
     let is_its_past = is_its_past || super::planted::has(super::planted::Fault::HeadOnAnyPast);
     prefix.push(known.id);
-    ensure(is_its_past && stream.tip.tree().descends_from(prefix, closing), Lie::Fork)
+    is_its_past && tip.tree().descends_from(prefix, closing)
 }
 
 fn check_range(stream: &VerifiedStream, window: Window) -> Result<(), Lie> {

@@ -2,8 +2,8 @@
 
 use super::{Lie, Verifier, ensure};
 use crate::{
-    Addressed, Ask, Chain, Claim, CommitId, Content, Hash, Head, Header, Operation, Refusal,
-    Signed, Statement, Submit, Tagged, Time, Verdict,
+    Addressed, Ask, Chain, Claim, CommitId, Content, Hash, Head, Header, Refusal, Signed,
+    Statement, Submit, Tagged, Time, Verdict,
 };
 
 /// A statement that was kept, if the tenure that it names signed it. That may have been under an
@@ -118,13 +118,13 @@ impl Verifier<'_> {
         let statement = self.answer(ask.digest(), signed)?;
         let heads = match (&statement.heads[..], &statement.verdicts[..]) {
             (heads, []) => heads,
-            ([], [Verdict::Current]) if ask.operation == Operation::check(held) => held,
+            ([], [Verdict::Current]) if ask.operation.holds(held) => held,
             _ => return Err(Lie::Shape),
         };
         Ok(Statement { heads: heads.to_vec(), verdicts: Vec::new(), ..*statement })
     }
 
-    /// Checks the answer to an [`Operation::Heads`], whose heads are then the authority's. Returns its time.
+    /// Checks the answer to an [`crate::Operation::Heads`], whose heads are then the authority's. Returns its time.
     pub fn heads(&self, ask: &Ask, signed: &Signed<Statement>) -> Result<Time, Lie> {
         let statement = self.answer(ask.digest(), signed)?;
         ensure(statement.verdicts.is_empty(), Lie::Shape)?;

@@ -27,7 +27,7 @@ impl Verifier<'_> {
         }
         let (wide, own) = due.parts(warrants);
         let of_group = match wide {
-            [] => BTreeSet::new(),
+            [] if !due.is_channel => BTreeSet::new(),
             _ => self.rights_given(self.chain.group().stream(), wide, &BTreeSet::new(), claims)?,
         };
         let held = self.rights_given(stream, own, &of_group, claims)?;
@@ -57,7 +57,12 @@ impl Verifier<'_> {
         let owners = later.chain(first).filter(|_| !due.is_circle);
         let mut held =
             BTreeSet::from_iter(owners.flat_map(|it| [Right::Owner(it), Right::Moderator(it)]));
-        held.extend(self.chain.marked_policy(stream).is_none().then_some(Right::Unguarded));
+        match due.is_channel {
+            true => held.extend(of_group),
+            false => {
+                held.extend(self.chain.marked_policy(stream).is_none().then_some(Right::Unguarded))
+            }
+        }
         let tenures = BTreeSet::from_iter(self.chain.tenures().iter().map(|it| it.key));
         // Once an owner has gone, that stays so.
         let mut is_vacated = false;

@@ -161,9 +161,13 @@ impl Due {
         rights: &[Right],
         end: u64,
     ) -> Result<Vec<Entry>, G::Error> {
-        let (entries, goings) = self.gather((own, wide), rights, end)?;
+        let (entries, mut lent) = self.gather((own, wide), rights, end)?;
+        if self.is_channel {
+            let needed = rights.iter().copied().chain(entries.iter().filter_map(Entry::needs));
+            lent.extend(needed.filter(|right| !matches!(right, Right::Retention(_))));
+        }
         let of_group = Self { is_circle: false, for_heirs: false, ..self };
-        let (mut all, _) = of_group.gather((wide, wide), &Vec::from_iter(goings), u64::MAX)?;
+        let (mut all, _) = of_group.gather((wide, wide), &Vec::from_iter(lent), u64::MAX)?;
         all.extend(entries);
         Ok(all)
     }

@@ -208,6 +208,7 @@ impl Stream {
             seal: state.settings.seal.filter(|_| with_seal).map(|at| self.span(at..at + 1)),
             known: known.map(|position| self.inclusion(position)),
             page,
+            below_floor: None,
         }
     }
 
@@ -461,7 +462,7 @@ impl Authority {
                     vec![Verdict::Homes { homes: vec![], last: Hash::ZERO }],
                 ));
             }
-            Operation::Heads | Operation::Check(_) => {
+            Operation::Heads | Operation::Check { .. } => {
                 let is_own = |stream: &&Stream| stream.state().roster.get(&ask.user).is_some();
                 let own = self.streams.values().filter(is_own);
                 let mut heads = Vec::from_iter(own.map(|stream| stream.header().head()));
@@ -503,5 +504,6 @@ fn list(state: &State, map: MapName, from: Hash, rows: u32) -> (Listing, Hash) {
         MapName::Roster => wrap(state.roster.prove_from(from, rows), Listing::Roster),
         MapName::Bans => wrap(state.bans.prove_from(from, rows), Listing::Bans),
         MapName::Invites => wrap(state.invites.prove_from(from, rows), Listing::Invites),
+        MapName::Channels => wrap(state.channels.rows.prove_from(from, rows), Listing::Channels),
     }
 }

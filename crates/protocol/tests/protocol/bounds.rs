@@ -86,7 +86,7 @@ fn requests_are_limited() {
     let join = Addressed { stream, entry: group.entry(&key("ada"), stream, group.joining("ada")) };
     let open = |user, joins, wants| {
         taken(Request::Ask(
-            group.ask(user, Operation::Open(Open { joins, wants, tail: None, home: None })),
+            group.ask(user, Operation::Open(Open { joins, wants, ..Open::default() })),
         ))
     };
     let want = |index: usize| Want {

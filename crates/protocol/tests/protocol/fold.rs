@@ -184,7 +184,10 @@ fn the_fold_follows_its_model_and_all_that_it_accepts_replays_and_verifies() {
         let made = &group.streams[&stream];
         assert_eq!(audit(&group, made).as_ref(), Ok(made.tip()), "seed {seed}");
         let (mut skimmed, slots) = (State::default(), (0..).zip(&made.slots));
-        skimmed.skim(slots.map(|(at, slot)| (at, slot.time(), slot.entry().unwrap(), None)));
+        skimmed.skim(
+            made.tip().group(),
+            slots.map(|(at, slot)| (at, slot.time(), slot.entry().unwrap(), None)),
+        );
         assert_eq!(skimmed.roots(), made.state().roots(), "seed {seed}");
         let mut dice = Dice::new(seed);
         for user in USERS.into_iter().filter(|user| made.state().roster.get(&id(user)).is_some()) {

@@ -99,6 +99,7 @@ impl Reader {
                     Rows::Roster(rows) => plain(rows),
                     Rows::Bans(rows) => plain(rows),
                     Rows::Invites(rows) => plain(rows),
+                    Rows::Channels(rows) => plain(rows),
                 };
                 Ok(json!({ "head": listing.head(), "rows": rows, "next": listing.next() }))
             }

@@ -38,7 +38,8 @@ impl Damage {
     pub fn lines(&self) -> Vec<String> {
         let file = |it: &PathBuf| format!("{} is missing, cut short or changed", it.display());
         let commits = |LostCommits { group, stream, first, last }: &LostCommits| {
-            let circle = (*stream != group.stream()).then(|| format!("circle {stream} of "));
+            let kind = if stream.is_channel() { "channel" } else { "circle" };
+            let circle = (*stream != group.stream()).then(|| format!("{kind} {stream} of "));
             format!(
                 "lost: commits {first} to {last} of {}group {group}",
                 circle.unwrap_or_default()

@@ -61,7 +61,13 @@ fn import(tenure: TenureId, start: u64, count: u64) -> Bytes {
     const IMPORT_UNLINKED: u8 = 1;
     const WAIT: u8 = 0;
     let stream = tenure.group.stream();
-    let slot = Slot::Withheld { time: 0, author: Hash::ZERO, entry: Hash::ZERO, purge: 1 << 40 };
+    let slot = Slot::Withheld {
+        time: 0,
+        author: Hash::ZERO,
+        entry: Hash::ZERO,
+        changes: vec![],
+        purge: 1 << 40,
+    };
     let slots = Slots::from_iter((0..count * BLOCK_SLOTS).map(|_| &slot));
     let runs = vec![((stream, 0_u32, start, slots), BTreeMap::<u64, Facts>::new())];
     encode(&(TARGET, tenure, 1_u64, IMPORT_UNLINKED, runs, WAIT)).into()

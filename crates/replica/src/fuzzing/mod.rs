@@ -166,7 +166,8 @@ impl Script<'_> {
                 let addressed = self.source.sign(run.stream, OWNER, text("later"));
                 let entry = addressed.entry.hashes(group, run.stream).entry;
                 let (time, purge) = (slots[at].time(), purge + other as u64);
-                slots[at] = Slot::Withheld { time, author: Hash::ZERO, entry, purge };
+                slots[at] =
+                    Slot::Withheld { time, author: Hash::ZERO, entry, changes: vec![], purge };
                 self.sent.push(addressed);
             }
             (6, _) => run.stream = self.stream(),

@@ -87,7 +87,13 @@ fn a_withheld_slot_stands_for_an_entry_on_all_replicas_or_none() {
     source.time += 350;
     let entry = source.sign(stream, GUEST, text("hello"));
     let hash = entry.entry.hashes(source.group(), stream).entry;
-    let slot = Slot::Withheld { time: NOW, author: Hash::ZERO, entry: hash, purge: position + 1 };
+    let slot = Slot::Withheld {
+        time: NOW,
+        author: Hash::ZERO,
+        entry: hash,
+        changes: vec![],
+        purge: position + 1,
+    };
     let mut part = source.part(stream, position..position);
     part.0.slots = Slots::from_iter([&slot]);
     assert!(target.takes(vec![part], NextStep::Wait));
@@ -173,7 +179,13 @@ fn a_stream_must_begin_as_one_of_the_groups() {
     let source = Source::new(NOW, FORMAT_VERSION);
     let (target, stream) = (Target::new(&source, disk), source.group().stream());
     let [mut withheld, mut late, mut renamed] = [(); 3].map(|()| source.part(stream, 0..1));
-    let slot = Slot::Withheld { time: 0, author: Hash::ZERO, entry: Hash::ZERO, purge: 9 };
+    let slot = Slot::Withheld {
+        time: 0,
+        author: Hash::ZERO,
+        entry: Hash::ZERO,
+        changes: vec![],
+        purge: 9,
+    };
     (withheld.0.stream, withheld.0.slots) = (StreamId([7; 32]), Slots::from_iter([&slot]));
     (late.0.born, renamed.0.stream) = (1, StreamId([7; 32]));
     for part in [withheld, late] {

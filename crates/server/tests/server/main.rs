@@ -1,6 +1,7 @@
 //! The real server and client, in one process, on a simulated network, disk and clock.
 
 mod bounded;
+mod channels;
 mod harness;
 mod one_history;
 mod private;

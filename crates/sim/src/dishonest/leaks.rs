@@ -76,7 +76,7 @@ pub fn judge(cast: &Cast, histories: &Histories, chains: &[Arc<Chain>]) {
             );
             is_circle_open |= is_open_to_homes || is_offer;
         }
-        if *stream != history.group.stream() {
+        if *stream != history.group.stream() && !stream.is_channel() {
             let name = format!("the id of circle {stream:.6}");
             circles.insert(*stream, Secret { name, is_open_to_homes: is_circle_open });
         }

@@ -139,6 +139,7 @@ impl Rebuilt {
             })
         };
         let streams = vec![StreamSnapshot {
+            below_floor: None,
             head: Some(self.head.clone()),
             seal: seal.map(|at| self.span(at)),
             known: known.and_then(inclusion),

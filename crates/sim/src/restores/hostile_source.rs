@@ -72,7 +72,13 @@ impl Source<'_> {
         let (_, size) = sizes.into_iter().find(|(stream, _)| *stream == group.stream())?;
         let history = history.get(..size as usize)?;
         let (time, last) = (history.last()?.slot().time(), history.last()?.id());
-        let junk = Slot::Withheld { time, author: Hash::ZERO, entry: Hash::ZERO, purge: 1 << 30 };
+        let junk = Slot::Withheld {
+            time,
+            author: Hash::ZERO,
+            entry: Hash::ZERO,
+            changes: vec![],
+            purge: 1 << 30,
+        };
         let (junk, mut end) = (Slots::from_iter([&junk; JUNK_SLOTS]), history.len());
         while self.send(first, end, junk.clone(), NextStep::Wait).await {
             end += JUNK_SLOTS;

@@ -1,6 +1,7 @@
 //! The simulation's quick set, its planted faults, and the proof that a seed repeats.
 
 mod blind_spots;
+mod channels;
 mod crowd;
 mod fronts;
 mod outboxes;

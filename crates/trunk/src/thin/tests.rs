@@ -34,6 +34,7 @@ fn answer(slots: &[Slot]) -> (Signed<Statement>, Vec<StreamSnapshot>) {
         membership: MapProof(Vec::new()),
         seal: Some(span(slots, 5..6)),
         known: None,
+        below_floor: None,
         page: Some(Page {
             span: span(slots, 10..slots.len() as u64),
             skips: <_>::default(),
@@ -69,7 +70,13 @@ fn a_thin_answer_is_filled_to_what_the_authority_has_and_never_with_purged_text(
     let mut slots = messages(300);
     let runs = [0..64, 64..128, 192..256];
     let (all, fewer) = (kept(&slots, &runs), kept(&slots, &runs[..2]));
-    slots[70] = Slot::Withheld { time: 0, author: Hash::ZERO, entry: Hash::ZERO, purge: 400 };
+    slots[70] = Slot::Withheld {
+        time: 0,
+        author: Hash::ZERO,
+        entry: Hash::ZERO,
+        changes: vec![],
+        purge: 400,
+    };
 
     let thin = thin(&slots, &all);
     assert_eq!(thin.gaps().next().unwrap().1, [10..64, 64..70, 71..128, 192..256]);

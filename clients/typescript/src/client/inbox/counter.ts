@@ -1,10 +1,12 @@
 // One group's counts. Each header says how many messages its stream has had, so a count is the difference between the
 // head's and that at the marker.
 
+import { isChannel } from "../../rules/channels.js";
 import { countLessPurges } from "../../rules/counts.js";
 import { type Marker, mergeMarkers, prefixOf } from "../../rules/markers.js";
 import type { StreamState, StreamView } from "../../verify/snapshot.js";
-import type { Hash } from "../../wire/state.js";
+import type { Channel, Hash } from "../../wire/state.js";
+import { listChannels } from "../channels.js";
 import { Refused } from "../errors.js";
 import type { Group } from "../group.js";
 import { larger } from "../progress.js";
@@ -41,6 +43,7 @@ export class Counter {
   problem: unknown = null;
   private readonly streams = new Map<Hash, Tally>();
   private readonly copy: Group;
+  private channels: { root?: Hash | undefined; rows: ReadonlyMap<Hash, Channel> } = { rows: new Map() };
   private round = new AbortController();
   /** Counts are made in turn, so that no older one is told last. */
   private counting: Promise<void> = Promise.resolve();
@@ -48,6 +51,7 @@ export class Counter {
   wake = () => {};
   private readonly acted = (stream?: Hash) => {
     this.wake();
+    this.followAlike();
     if (stream) void this.recount([stream]);
   };
 
@@ -56,6 +60,20 @@ export class Counter {
     private readonly board: Board,
   ) {
     this.copy = group.aside().copy();
+    this.followAlike();
+  }
+
+  private followAlike(): void {
+    for (const channel of this.copy.followed) if (!this.group.followed.has(channel)) this.copy.unfollowChannel(channel);
+    for (const channel of this.group.followed) this.copy.followChannel(channel);
+  }
+
+  /** Lists the channels again if any is counted, and their list has changed. */
+  private async nameChannels(): Promise<void> {
+    const root = this.streams.get(this.group.id)?.state.tip.roots.channels;
+    if (root === this.channels.root || ![...this.streams.keys()].some(isChannel)) return;
+    this.channels = { root, rows: await listChannels(this.copy) };
+    await this.recount();
   }
 
   async run(): Promise<void> {
@@ -93,11 +111,13 @@ export class Counter {
         for (const [stream, view] of views)
           this.streams.set(stream, { view, state: view.state, base: this.streams.get(stream)?.base });
         this.problem = null;
+        await this.nameChannels();
         await this.recount();
       }
       const tally = event.kind === "Commits" && this.streams.get(event.stream);
       if (tally) {
         tally.state = event.state;
+        await this.nameChannels();
         await this.recount([event.stream]);
       }
     }
@@ -121,7 +141,9 @@ export class Counter {
     const [own, shared] = [group.markers.find(isIts)?.next ?? 0n, board.held().find(isIts)];
     if (shared && shared.next > own) group.markers = mergeMarkers(group.markers, [shared]);
     const [{ numbering, storedMember }, { tip, settings }] = [tally.view, tally.state];
-    const { start, end } = unreadRange(numbering, larger(own, shared?.next ?? 0n), storedMember.joined, tip.tree.size);
+    // No commit of a channel is the user's admission.
+    const admitted = isChannel(stream) ? larger(storedMember.floor - 1n, 0n) : storedMember.joined;
+    const { start, end } = unreadRange(numbering, larger(own, shared?.next ?? 0n), admitted, tip.tree.size);
     const total = countLessPurges(tip.messages);
     const known = start >= end ? total : tally.base?.[0] === start ? tally.base[1] : null;
     const before = known ?? (await this.messagesBefore(stream, start)) ?? total;
@@ -140,7 +162,8 @@ export class Counter {
       group.markers = mergeMarkers(group.markers, past);
       board.marked();
     }
-    if (this.streams.has(stream)) board.tell({ group: group.id, stream, name: settings.name, count });
+    const { name } = this.channels.rows.get(stream) ?? settings;
+    if (this.streams.has(stream)) board.tell({ group: group.id, stream, name, count });
   }
 
   private async messagesBefore(stream: Hash, start: bigint): Promise<bigint | undefined> {
@@ -150,7 +173,9 @@ export class Counter {
 
   private drop(streams: readonly Hash[]): void {
     for (const stream of streams) {
-      const name = this.streams.get(stream)?.state.settings.name;
+      const name = this.streams.has(stream)
+        ? (this.channels.rows.get(stream) ?? this.streams.get(stream)?.state.settings)?.name
+        : undefined;
       this.streams.delete(stream);
       if (name !== undefined) this.board.tell({ group: this.group.id, stream, name, count: null });
     }

@@ -147,7 +147,7 @@ impl History {
         let slots = &mut self.record.answers.final_streams[stream as usize].slots;
         let position = START + slots.len() as u64;
         let id = id(stream, position);
-        slots.push(Slot { author: None, id, entry: id.into(), time: 0, fact });
+        slots.push(Slot { author: None, id, entry: id.into(), time: 0, fact, cited: None });
         position
     }
 

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use guildhall_protocol::limits::DEADLINE_S_MAX;
 use guildhall_protocol::{
-    Chain, Counter, Due, Entry, Facts, Hash, JOB_ROWS, Move, Owed, Refusal, ReplayError, Slot,
-    Slots, Time, Tip, Warrants, decode,
+    Chain, Counter, Due, Entry, Facts, Hash, JOB_ROWS, Ledger, Move, Owed, Refusal, ReplayError,
+    Slot, Slots, Time, Tip, Warrants, decode,
 };
 
 use super::{Stream, entry_hash, note_purge};
@@ -55,7 +55,7 @@ impl Stream {
         now: Time,
         each: impl FnMut(&Entry),
     ) -> Result<(), ImportError> {
-        self.begin_import(chain, slots, cited, (now, false), Counter::Copy, each)?;
+        self.begin_import((chain, None), slots, cited, (now, false), Counter::Copy, each)?;
         Ok(self.ledger.settle()?)
     }
 
@@ -76,15 +76,17 @@ impl Stream {
 
     /// The part of [`Self::import`] that takes one slot after another. If it `refuses_repeats`, it fails
     /// at an entry that is live at `now`, and that the chain's last server has committed again.
+    /// A channel's authors are held to the `group`-wide stream, if that is given.
     pub(crate) fn begin_import(
         &mut self,
-        chain: &Chain,
+        (chain, group): (&Chain, Option<&Self>),
         (slots, links): (&Slots, &Links),
         cited: &BTreeMap<u64, Facts>,
         (now, refuses_repeats): (Time, bool),
         counter: Counter,
         mut each: impl FnMut(&Entry),
     ) -> Result<(), ImportError> {
+        let basis = (chain, group.map(|it| &it.ledger));
         self.ledger.unsettle(parallel::join, counter);
         for piece in by_block(self.size(), slots) {
             let mut read = |owed: &mut Owed, position, encoded: &[u8]| {
@@ -97,7 +99,7 @@ impl Stream {
             let opening = self.tip().opening();
             if let Some(link) = links.after(&opening).filter(|_| piece.count() == BLOCK_SLOTS) {
                 let block = Block::with_root(opening, piece, link.root);
-                self.import_linked(chain, block, link, (now, refuses_repeats), read)?;
+                self.import_linked(basis, block, link, (now, refuses_repeats), read)?;
                 continue;
             }
             let mut offset = 0;
@@ -107,7 +109,7 @@ impl Stream {
                 if refuses_repeats && is_sources(chain, self.tip()) {
                     check_first(&self.retries, &slot, self.tip())?;
                 }
-                let (header, _) = self.ledger.replay(chain, &slot, facts)?;
+                let (header, _) = self.ledger.replay_under(basis, &slot, facts)?;
                 let end = offset + 2 + encoded.len();
                 self.push(&slot, &piece.0[offset..end], header, now);
                 offset = end;
@@ -123,7 +125,7 @@ impl Stream {
 
     fn import_linked(
         &mut self,
-        chain: &Chain,
+        basis @ (chain, _): (&Chain, Option<&Ledger>),
         block: Block,
         link: &BlockLink,
         (now, refuses_repeats): (Time, bool),
@@ -134,7 +136,7 @@ impl Stream {
         let is_old = end.time().saturating_add(DEADLINE_S_MAX) < now;
         let (due, refuses_repeats) =
             (self.shared_warrants(), refuses_repeats && is_sources(chain, &end));
-        let mut refold = self.ledger.refold(chain);
+        let mut refold = self.ledger.refold_under(basis);
         refold.expect(&block.slots);
         let mut awaits_purge = self.owed.awaits(block.start()..end.size());
         for (position, encoded) in (block.start()..).zip(block.slots.encoded()) {

@@ -137,8 +137,13 @@ fn a_linked_import_refuses_what_the_fold_refuses() {
     let story = Story::new();
     let full = |entry| Slot::Full { time: THEN, entry, changes: Vec::new() };
     let said = |who| story.sign(who, 0, message());
-    let withheld =
-        |purge| Slot::Withheld { time: THEN, author: Hash::ZERO, entry: Hash::ZERO, purge };
+    let withheld = |purge| Slot::Withheld {
+        time: THEN,
+        author: Hash::ZERO,
+        entry: Hash::ZERO,
+        changes: vec![],
+        purge,
+    };
     let add = Content::Offer { user: key(STRANGER).public() };
     let mut misrooted = story.slots[ADDED_AT].clone();
     if let Slot::Full { changes, .. } = &mut misrooted {

@@ -197,12 +197,25 @@ impl Stream {
         time: Time,
         cited: Option<Facts>,
     ) -> Result<Header, Refusal> {
+        self.commit_under((chain, None), entry, hashes, time, cited)
+    }
+
+    /// See [`Ledger::commit_under`].
+    pub fn commit_under(
+        &mut self,
+        (chain, group): (&Chain, Option<&Self>),
+        entry: Entry,
+        hashes: &EntryHashes,
+        time: Time,
+        cited: Option<Facts>,
+    ) -> Result<Header, Refusal> {
         let role = || self.state().roster.get(&entry.author).map(|member| member.role);
         // Anyone else gets the fold's answer, which does not show that the circle exists.
         if self.warrants.overflow(self.shared_warrants(), &entry) && role() == Some(Role::Owner) {
             return Err(Refusal::TooLarge);
         }
-        let (slot, header) = self.ledger.commit(chain, entry, hashes, time, cited)?;
+        let basis = (chain, group.map(|it| &it.ledger));
+        let (slot, header) = self.ledger.commit_under(basis, entry, hashes, time, cited)?;
         let mut packed = Vec::with_capacity(512);
         Slots::pack(&mut packed, &slot);
         self.push(&slot, &packed, header, header.time);
@@ -240,9 +253,10 @@ impl Stream {
 
     /// What `slot`, a later commit whose signatures hold, purges here. Nothing, unless its author may
     /// do that as the stream stands, or would after those of the signed `grounds` that it could take.
+    /// A channel goes by the group-`wide` stream.
     pub fn purged_by(
         &self,
-        chain: &Chain,
+        (chain, wide): (&Chain, Option<&Self>),
         (grounds, slot): (&[Slot], &Slot),
         archive: &Archive,
         reach: Reach,
@@ -252,12 +266,19 @@ impl Stream {
         let cites = Vec::from_iter(part.content.cites().filter(|at| *at < self.size()));
         let cited = Reader::new(self, archive, reach).facts_at(&cites)?.into_values().next();
         let (mut ledger, (group, id)) = (self.ledger.clone(), self.names());
+        let basis = (chain, wide.map(|it| &it.ledger));
         for ground in grounds {
             if let Slot::Full { time, entry, .. } = ground {
-                let _ = ledger.commit(chain, entry.clone(), &entry.hashes(group, id), *time, None);
+                let _ = ledger.commit_under(
+                    basis,
+                    entry.clone(),
+                    &entry.hashes(group, id),
+                    *time,
+                    None,
+                );
             }
         }
-        let is_allowed = ledger.allows(chain, &part, slot.time(), cited);
+        let is_allowed = ledger.allows(basis, &part, slot.time(), cited);
         Ok(if is_allowed { part.content.purged().into_owned() } else { Vec::new() })
     }
 

@@ -21,8 +21,7 @@ fn snapshots(cases: &mut Cases) {
     let join = Operation::Open(Open {
         joins,
         wants: vec![screen(main), screen(circle)],
-        tail: None,
-        home: None,
+        ..Open::default()
     });
     cases.honest("join: with first screens", group.exchange("ada", join.clone()));
     cases.honest("join: after a handoff", handed_off().exchange("ada", join));

@@ -36,7 +36,8 @@ fn slots(cases: &mut Cases) {
     relay("Head", "page: a setting passed off as withheld", &|slots| {
         let hashes = entry_of(&mut slots[0]).hashes(group.group(), group.main());
         let EntryHashes { author, entry, .. } = hashes;
-        slots[0] = Slot::Withheld { time: slots[0].time(), author, entry, purge: 11 };
+        slots[0] =
+            Slot::Withheld { time: slots[0].time(), author, entry, changes: vec![], purge: 11 };
     });
     let change = |slot: &mut Slot| {
         let Slot::Full { changes, .. } = slot else { unreachable!() };

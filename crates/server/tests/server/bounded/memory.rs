@@ -183,9 +183,13 @@ fn refusals_and_withheld_slots_count_too() {
             let (start, time) = (4096 * count, first.time());
             let slot = |at| match at {
                 0 => first.clone(),
-                _ => {
-                    Slot::Withheld { time, author: Hash::ZERO, entry: Hash::ZERO, purge: at << 32 }
-                }
+                _ => Slot::Withheld {
+                    time,
+                    author: Hash::ZERO,
+                    entry: Hash::ZERO,
+                    changes: vec![],
+                    purge: at << 32,
+                },
             };
             let slots = Slots::from_iter(&Vec::from_iter((start..start + 4096).map(slot)));
             let runs = vec![(Run { stream: scene.stream, born: 0, start, slots }, None)];

@@ -47,7 +47,7 @@ pub fn whole_screen(stream: StreamId) -> Want {
 }
 
 pub fn open(wants: Vec<Want>, tail: Option<TailMode>) -> Operation {
-    Operation::Open(Open { joins: Vec::new(), wants, tail, home: None })
+    Operation::Open(Open { wants, tail, ..Open::default() })
 }
 
 /// Every way to read `stream` that does not go on as a tail.

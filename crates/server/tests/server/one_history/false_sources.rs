@@ -71,7 +71,13 @@ impl Source {
         let (ledger, slots) = self.streams.get_mut(&wide).unwrap();
         let author = Entry::author_hash(key_of("accomplice").public(), salt_hash);
         let position = slots.len() as u64;
-        slots.push(Slot::Withheld { time: self.time, author, entry, purge: position + 1 });
+        slots.push(Slot::Withheld {
+            time: self.time,
+            author,
+            entry,
+            changes: vec![],
+            purge: position + 1,
+        });
         ledger.replay(&self.chain, &slots[position as usize], None).unwrap();
         self.commit("accomplice", wide, Content::Retract { position, salt_hash });
     }
@@ -270,7 +276,7 @@ fn a_withheld_slot_answers_the_retry_of_a_message_and_of_nothing_else() {
             let sent = source.sign("owner", wide, content);
             let EntryHashes { entry, author, .. } = sent.entry.hashes(source.chain.group(), wide);
             let (ledger, slots) = source.streams.get_mut(&wide).unwrap();
-            slots.push(Slot::Withheld { time, author, entry, purge: 2 });
+            slots.push(Slot::Withheld { time, author, entry, changes: vec![], purge: 2 });
             ledger.replay(&source.chain, &slots[1], None).unwrap();
             source.commit("owner", wide, Content::Purge { ranges: Vec::from_iter(Some(1..2)) });
             source.hand_off().await;
@@ -327,7 +333,7 @@ fn a_target_takes_no_copy_that_has_an_entry_twice() {
                     entry.entry.hashes(source.chain.group(), wide);
                 source.commit("owner", wide, Content::Purge { ranges: Vec::from_iter(Some(1..2)) });
                 source.streams.get_mut(&wide).unwrap().1[1] =
-                    Slot::Withheld { time: source.time, author, entry, purge: 2 };
+                    Slot::Withheld { time: source.time, author, entry, changes: vec![], purge: 2 };
             }
             source.offer().await;
             let tip = source.streams[&wide].0.tip();

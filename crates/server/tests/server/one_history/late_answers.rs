@@ -28,6 +28,7 @@ fn leaving_out(scene: &Scene, head: Head) -> Down {
         purges: Vec::new(),
     };
     let part = StreamSnapshot {
+        below_floor: None,
         warrants: Vec::new(),
         head: None,
         settings: Arc::default(),

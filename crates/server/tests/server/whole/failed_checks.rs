@@ -31,7 +31,7 @@ fn muted(response: Response) -> Response {
 }
 
 fn is_check(called: &Called) -> bool {
-    matches!(called.operation(), Some(Operation::Check(_)))
+    matches!(called.operation(), Some(Operation::Check { .. }))
 }
 
 fn reachability(events: &[Event]) -> Vec<bool> {

@@ -79,8 +79,14 @@ fn circles_that_another_device_enters_stop_nobody_and_push_no_receipt_out() {
 fn invented(scene: &Scene, user: PublicKey, number: u64, content: Content) -> StreamSnapshot {
     let (group, stream) = (scene.owner.id(), StreamId(hash(Tag::Server, &number).0));
     let (mut tip, mut state) = (Tip::start(group, stream, 0), State::default());
-    tip.append(&Slot::Withheld { time: 0, author: Hash::ZERO, entry: Hash::ZERO, purge: 0 })
-        .unwrap();
+    tip.append(&Slot::Withheld {
+        time: 0,
+        author: Hash::ZERO,
+        entry: Hash::ZERO,
+        changes: vec![],
+        purge: 0,
+    })
+    .unwrap();
     let (role, profile) = (Role::Member, <_>::default());
     let row = Member {
         role,
@@ -98,6 +104,7 @@ fn invented(scene: &Scene, user: PublicKey, number: u64, content: Content) -> St
     let span = Span { opening: tip.opening(), slots: Slots::from_iter([&slot]), closing: vec![] };
     let header = tip.append(&slot).unwrap().0;
     StreamSnapshot {
+        below_floor: None,
         warrants: Vec::new(),
         head: Some(HeadProof { header, peaks: span.opening.peaks.clone(), roots: state.roots() }),
         membership: state.roster.prove(&user),

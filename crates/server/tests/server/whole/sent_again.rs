@@ -87,10 +87,7 @@ fn a_write_whose_first_answer_was_lost_is_not_answered_busy() {
             );
             let joins = vec![wire.entry(&newcomer.key, scene.stream, join)];
             let request = match is_join {
-                true => wire.ask(
-                    &newcomer.key,
-                    Operation::Open(Open { joins, wants: Vec::new(), tail: None, home: None }),
-                ),
+                true => wire.ask(&newcomer.key, Operation::Open(Open { joins, ..Open::default() })),
                 false => wire.submit(vec![wire.entry(&member.key, scene.stream, text("saved"))]),
             };
             let before = history(&scene.owner, scene.stream).await.len();

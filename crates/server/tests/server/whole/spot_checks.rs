@@ -146,7 +146,7 @@ fn a_spot_check_that_a_snapshot_has_overtaken_blames_nobody() {
     run(async {
         let (scene, home, user, _, mut session) = resident_of(|response| response).await;
         home.alter(|called, response| match called.operation() {
-            Some(Operation::Check(_)) => delayed(response, |_, _| ms(140)),
+            Some(Operation::Check { .. }) => delayed(response, |_, _| ms(140)),
             _ => response,
         });
         session.spot_check();
@@ -173,7 +173,7 @@ fn the_time_after_an_application_gives_up_a_read_is_not_held_against_the_home() 
 }
 
 fn is_check(called: &Called) -> bool {
-    matches!(called.operation(), Some(Operation::Check(_)))
+    matches!(called.operation(), Some(Operation::Check { .. }))
 }
 
 fn only_waiting() -> Response {

@@ -136,6 +136,19 @@ fn a_loss_shows_neither_the_hidden_circles_that_survive_it_nor_those_that_it_tak
 }
 
 #[test]
+fn a_channel_shows_no_hidden_circle() {
+    use Visible::*;
+    let steps = [Channel, Post(0), Crowd(0), Kick(0), Post(1), HandOff, Post(2)];
+    let [with, without] =
+        [20, 0].map(|circles| run(transcript(&steps, &busy(circles, steps.len()), honest)));
+    let is_in_channel = |bytes: &[u8]| contains(bytes, b"channel\0") && contains(bytes, b"hello");
+    for tail in ["outsider, from", "the home, from", "the neighbour, from"] {
+        assert!(with.iter().any(|it| it.0.starts_with(tail) && is_in_channel(&it.1)), "{tail}");
+    }
+    assert_eq!(first_difference(&with, &without), None);
+}
+
+#[test]
 fn a_replaced_key_shows_none_of_its_users_circles() {
     use Visible::*;
     let steps = [

@@ -90,22 +90,27 @@ impl Twin {
         [0, 1, 2, 3, 1000].map(|circle| self.creation(circle).stream).to_vec()
     }
 
+    fn tail(&self, mode: TailMode) -> Operation {
+        let channels = self.channel.map(|channel| (channel, mode)).into_iter().collect();
+        Operation::Open(Open { tail: Some(mode), channels, ..Open::default() })
+    }
+
     pub async fn open_tails(&self) {
         let (authority, stream) = ((self.authority(), 1), self.scene.stream);
         let modes = [TailMode::Full, TailMode::Messages, TailMode::Heads].into_iter().cycle();
         for (name, mode) in OBSERVERS.into_iter().zip(modes) {
-            let request = self.wire.ask(&key_of(name), open(Vec::new(), Some(mode)));
+            let request = self.wire.ask(&key_of(name), self.tail(mode));
             self.record_tail(name, self.wire.begin(authority, &request).await);
         }
         let (outsider, via_home) = (key_of("outsider"), self.wire_as(None, Some(&self.home)));
-        let request = via_home.ask(&outsider, open(Vec::new(), Some(TailMode::Full)));
+        let request = via_home.ask(&outsider, self.tail(TailMode::Full));
         self.record_tail("a tail via the home", via_home.begin((&self.home, 0), &request).await);
         self.open_tails_at_the_mixed_home().await;
         let home = self.wire_as(Some(&self.home), None);
         // It also claims people who never chose it, and follows circles that it has nobody in.
         let readers =
             [outsider, insider(0), insider(1)].map(|user| Change::AddReader(user.public()));
-        let streams = self.unseen().into_iter().chain([stream]);
+        let streams = self.unseen().into_iter().chain([stream]).chain(self.channel);
         let follows = streams.map(|stream| Change::Follow { stream, from: 0, is_light: false });
         self.record_tail(
             "the home",
@@ -116,7 +121,7 @@ impl Twin {
     /// The insider makes the home follow hidden circles, and cache their pages.
     async fn open_tails_at_the_mixed_home(&self) {
         let (at, wire) = ((&self.mixed_home, 0), self.wire_as(None, Some(&self.mixed_home)));
-        let follow = |user| wire.ask(&user, open(Vec::new(), Some(TailMode::Full)));
+        let follow = |user| wire.ask(&user, self.tail(TailMode::Full));
         let mut hidden = wire.begin(at, &follow(insider(LODGER))).await;
         tokio::spawn(async move { drain(&mut hidden, HOUR).await });
         for circle in self.unseen() {
@@ -124,7 +129,7 @@ impl Twin {
         }
         self.record_tail("the neighbour", wire.begin(at, &follow(key_of("neighbour"))).await);
         for mode in [TailMode::Messages, TailMode::Heads] {
-            let request = wire.ask(&key_of("neighbour"), open(Vec::new(), Some(mode)));
+            let request = wire.ask(&key_of("neighbour"), self.tail(mode));
             self.record_tail(&format!("the neighbour's {mode:?}"), wire.begin(at, &request).await);
         }
     }
@@ -206,8 +211,7 @@ impl Twin {
             let join = Open {
                 joins: entries[..2].to_vec(),
                 wants: vec![whole(circle)],
-                tail: None,
-                home: None,
+                ..Open::default()
             };
             let asks = every_read(circle).into_iter().chain([Operation::Open(join)]);
             let requests = asks.map(|ask| wire.ask(&user, ask)).chain([wire.submit(entries)]);

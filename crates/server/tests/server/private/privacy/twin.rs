@@ -7,8 +7,8 @@ use futures::StreamExt;
 use guildhall_host::{Handler, Reply};
 use guildhall_protocol::limits::IDLE_STATUS_PERIOD;
 use guildhall_protocol::{
-    Addressed, Content, Entry, Frame, InviteTerms, Keyring, Policy, Profile, Request, Role,
-    SecretKey, Setting, StreamId, Verdict, decode_message, encode,
+    Addressed, ChannelChange, Content, Entry, Frame, InviteTerms, Keyring, Policy, Profile,
+    Request, Role, SecretKey, Setting, StreamId, Verdict, decode_message, encode,
 };
 use guildhall_server::Server;
 use guildhall_testhost::{Image, START_UNIX_SECONDS, World};
@@ -51,6 +51,8 @@ pub enum Visible {
     /// The second server becomes the standby.
     NameStandby,
     Rescue,
+    /// The moderator makes one. From then on posts go there too, and every tail follows it.
+    Channel,
 }
 
 /// What a circle's creator does in it, having created it if need be.
@@ -85,6 +87,7 @@ pub struct Twin {
     secret: Wire,
     /// An entry that the outsider saw committed before leaving the circle.
     pub keepsake: Option<Addressed>,
+    pub channel: Option<StreamId>,
     pub transcript: Arc<Mutex<Transcript>>,
     backup: Vec<Image>,
     has_moved: bool,
@@ -152,6 +155,7 @@ impl Twin {
             wire,
             secret,
             keepsake: None,
+            channel: None,
             transcript: <_>::default(),
             backup: Vec::new(),
             has_moved: false,
@@ -272,8 +276,17 @@ impl Twin {
         let (wire, stream, moderator) = (&self.wire, self.scene.stream, key_of("moderator"));
         let entries = match *step {
             Visible::Post(user) => [stream, self.creation(SHARED).stream]
+                .into_iter()
+                .chain(self.channel)
                 .map(|stream| wire.entry(&insider(user), stream, text("hello")))
-                .to_vec(),
+                .collect(),
+            Visible::Channel => {
+                let change =
+                    ChannelChange::Create { name: "news".into(), history: Policy::SinceJoin };
+                let creation = wire.entry(&moderator, stream, change.into());
+                self.channel = creation.entry.channel(wire.group);
+                vec![creation]
+            }
             Visible::Kick(user) => {
                 vec![wire.entry(&moderator, stream, Content::Kick { user: insider(user).public() })]
             }

@@ -1,0 +1,107 @@
+//! Channels through restarts, handoffs, rescues and losses.
+
+use guildhall_client::Event;
+use guildhall_protocol::{Policy, Refusal, Role, Setting};
+
+use super::{read_texts, refusal_of};
+use crate::harness::*;
+use crate::saved::standbys::Guarded;
+use crate::stage::part;
+
+#[test]
+fn commits_of_those_who_have_since_lost_their_rights_outlast_restarts_and_handoffs() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let channel = scene.channel(Policy::SinceJoin).await;
+        scene.repeat(channel, "early", 300).await;
+        let (bob, moe) = (scene.resident(&scene.home("home").await).await, scene.member().await);
+        let mut session = scene.join_following(&bob, &[channel]).await;
+        scene.owner.set_role(scene.stream, moe.id, Role::Moderator).await.unwrap();
+        moe.group.set(channel, Setting::Topic("by moe".into())).await.unwrap();
+        moe.group.send_text(channel, "moe").await.unwrap();
+        scene.owner.ban(scene.stream, moe.id).await.unwrap();
+
+        scene.first.stop_all().await;
+        scene.first.start_all().await;
+        scene.post(channel, "restarted").await;
+        let second = scene.hand_off("second").await;
+        scene.post(channel, "moved").await;
+        second.crash_all();
+        second.start_all().await;
+        scene.owner.hand_off(&scene.first.hint()).await.unwrap();
+        let last = scene.post(channel, "back").await;
+
+        let all = ["moe", "restarted", "moved", "back"];
+        assert_eq!(texts(&delivered(&reach(&mut session, channel, last).await, channel)), all);
+        assert_eq!(read_texts(&bob, channel).await, all);
+        assert_eq!(refusal_of(&moe, channel).await, Some(Refusal::NotMember));
+        scene.owner.audit(channel, 1, |_| {}).await.unwrap();
+    });
+}
+
+#[test]
+fn a_rescue_keeps_the_channels_that_the_standby_had() {
+    run(async {
+        let it = Guarded::new().await;
+        let (scene, bob) = (&it.scene, &it.member);
+        let channel = scene.channel(Policy::SinceJoin).await;
+        let mut session = scene.join_following(bob, &[channel]).await;
+        bob.group.send_text(channel, "kept").await.unwrap();
+        sleep(seconds(2)).await;
+        part(scene, &scene.first, &it.standby);
+        let lost = scene.post(channel, "lost").await;
+        reach(&mut session, channel, lost).await;
+        let gone = scene.channel(Policy::Full).await;
+
+        it.rescue().await;
+        let last = scene.post(channel, "after").await;
+        let events = reach(&mut session, channel, last).await;
+        let is_told = |event: &Event| matches!(event, Event::Lost { stream, positions } if (*stream, positions.start) == (channel, lost));
+        assert!(events.iter().any(is_told));
+        assert_eq!(read_texts(bob, channel).await, ["kept", "after"]);
+        assert_eq!(refusal_of(bob, gone).await, Some(Refusal::NoAccess));
+        assert_eq!(bob.group.channels().await.unwrap().len(), 1);
+        scene.owner.audit(channel, 1, |_| {}).await.unwrap();
+    });
+}
+
+#[test]
+fn a_follower_of_a_channel_that_a_loss_takes_is_told_and_goes_on() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (kept, bob) = (scene.channel(Policy::SinceJoin).await, scene.user());
+        let mut session = scene.join_following(&bob, &[kept]).await;
+        let meanwhile = async {
+            let gone = scene.channel(Policy::Full).await;
+            session.follow(gone, None, 10).unwrap();
+            reach(&mut session, gone, scene.post(gone, "lost").await).await;
+            gone
+        };
+        let gone = scene.losing(meanwhile).await;
+        let events = reach(&mut session, kept, scene.post(kept, "after").await).await;
+        assert!(
+            events.iter().any(|it| matches!(it, Event::Lost { stream, .. } if *stream == gone))
+        );
+        let newcomer = scene.member().await;
+        scene.post(kept, "newer").await;
+        assert_eq!(read_texts(&newcomer, kept).await, ["newer"]);
+        scene.hand_off("second").await;
+        scene.owner.audit(kept, 1, |_| {}).await.unwrap();
+    });
+}
+
+#[test]
+fn a_backup_has_the_channels() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (channel, bob) = (scene.channel(Policy::Full).await, scene.member().await);
+        bob.group.send_text(channel, "kept").await.unwrap();
+        let keeper = Keeper::new(&scene.world, "keeper", &scene.first);
+        keeper.back_up().await.unwrap();
+        keeper.check().await.unwrap();
+        keeper.restore(&scene.first, &[0, 1, 2]).await;
+        scene.first.server(1).reopen(true).await.unwrap();
+        scene.post(channel, "after").await;
+        assert_eq!(read_texts(&bob, channel).await, ["kept", "after"]);
+    });
+}
