@@ -1,6 +1,16 @@
-// What a member can do besides writing: invite, make a circle, leave, and change their name.
+// What a member can do besides writing: invite, make a channel or a circle, leave, and change their name.
 
-import type { Group, Hash, Role, Settings } from "guildhall";
+import {
+  archiveChannel,
+  type Channel,
+  createChannel,
+  type Group,
+  type Hash,
+  isChannel,
+  type Role,
+  renameChannel,
+  type Settings,
+} from "guildhall";
 import { ask, labelled } from "./dialog.js";
 import { byId, element, nameField, quoted } from "./dom.js";
 
@@ -9,10 +19,12 @@ export interface Place {
   readonly id: Hash;
   readonly role: Role;
   readonly settings: Settings;
+  /** Its row, if it is a channel. */
+  readonly channel?: Channel | undefined;
 }
 
 export class Actions {
-  /** `enter` shows a new circle. */
+  /** `enter` shows a stream, which may be new. */
   constructor(
     private readonly group: Group,
     private readonly enter: (circle: Hash) => void,
@@ -23,10 +35,45 @@ export class Actions {
     const isOpen = wide && !wide.settings.rules.closed;
     const mayCreate = isOpen && (wide.role !== "Member" || !wide.settings.rules.no_circles);
     offer("new-circle", mayCreate && (() => this.createCircle()));
+    const moderates = isOpen && wide.role !== "Member";
+    offer("new-channel", moderates && (() => this.createChannel(wide)));
+    const row = shown?.channel;
+    offer("change-channel", moderates && row && (() => this.changeChannel(shown.id, row)));
+    if (shown && isChannel(shown.id)) {
+      offer("make-invite", moderates && (() => this.invite(wide, wide)));
+      offer("leave", () => {
+        this.group.unfollowChannel(shown.id);
+        this.enter(this.group.id);
+      });
+      byId("leave").textContent = "Stop following this channel";
+      return;
+    }
     offer("make-invite", isOpen && shown && shown.role !== "Member" && (() => this.invite(wide, shown)));
     const isWide = shown?.id === this.group.id;
     offer("leave", shown && !(isWide && shown.role === "Owner") && (() => this.leave(shown)));
     byId("leave").textContent = `Leave this ${isWide ? "group" : "circle"}`;
+  }
+
+  private createChannel({ settings }: Place): void {
+    const [name, isFull] = [nameField(element("input", "")), checkbox(settings.full_since !== null)];
+    const parts = [
+      "Every member can read a channel.",
+      labelled("Name", name),
+      labelled("Newcomers can read what came before them", isFull),
+    ];
+    ask("New channel", parts, "Create", async () =>
+      this.enter(await createChannel(this.group, name.value.trim(), isFull.checked ? "Full" : "SinceJoin")),
+    );
+  }
+
+  private changeChannel(id: Hash, row: Channel): void {
+    const name = Object.assign(nameField(element("input", "")), { value: row.name });
+    const isArchived = checkbox(row.is_archived);
+    const parts = [labelled("Name", name), labelled("Archived: it can be read, and nobody posts", isArchived)];
+    ask("Change this channel", parts, "Save", async () => {
+      if (name.value.trim() !== row.name) await renameChannel(this.group, id, name.value.trim());
+      if (isArchived.checked !== row.is_archived) await archiveChannel(this.group, id, isArchived.checked);
+    });
   }
 
   private createCircle(): void {
@@ -54,6 +101,10 @@ export class Actions {
     const words = ["You will no longer be able to read ", quoted(settings.name), `${circles}. Your messages stay.`];
     ask("Leave?", [element("div", "", ...words)], "Leave", () => this.group.leave(id));
   }
+}
+
+function checkbox(checked: boolean): HTMLInputElement {
+  return Object.assign(element("input", ""), { type: "checkbox", checked });
 }
 
 function offer(id: string, action: (() => void) | false | undefined): void {

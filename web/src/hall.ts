@@ -6,6 +6,7 @@ import {
   type Event,
   type Group,
   type Hash,
+  isChannel,
   type Numbering,
   Refused,
   type Session,
@@ -13,6 +14,7 @@ import {
   type StreamView,
 } from "guildhall";
 import { Actions, type Place } from "./actions.js";
+import { Channels } from "./channels.js";
 import type { Checks } from "./checks.js";
 import { Composer } from "./composer.js";
 import { byId, count, inOrder, nextTask, quoted } from "./dom.js";
@@ -48,6 +50,7 @@ export class Hall {
   private readonly group: Group;
   private readonly context: RowContext;
   private readonly actions: Actions;
+  private readonly channels: Channels;
   private readonly composer: Composer;
   private readonly pending: Pending;
   private readonly unread: Unread;
@@ -72,6 +75,14 @@ export class Hall {
       this.notices.show(user, this.people.label(user), " has replaced their key."),
     );
     this.actions = new Actions(group, (circle) => this.select(circle));
+    this.channels = new Channels(
+      group,
+      (channel) => this.select(channel),
+      () => {
+        for (const id of this.streams.keys()) this.draw(id);
+        this.drawActions();
+      },
+    );
     this.selected = group.id;
     this.context = {
       me,
@@ -85,7 +96,7 @@ export class Hall {
     this.pending = new Pending(group.outbox, {
       stream: (id) => {
         const stream = this.streams.get(id);
-        return stream && { name: stream.state.settings.name, timeline: stream.timeline };
+        return stream && { name: this.nameOf(stream), timeline: stream.timeline };
       },
       setAwaited: (awaited) => this.liveness.setAwaited(awaited),
     });
@@ -154,6 +165,7 @@ export class Hall {
       case "Commits":
         this.add(event);
         this.draw(event.stream);
+        if (isChannel(this.selected) && event.stream === group.id) this.draw(this.selected);
         break;
       case "CaughtUp":
         if (this.caughtUp) break;
@@ -191,6 +203,7 @@ export class Hall {
       this.people.holdTo(state.edits);
       if (parting !== null) this.people.refresh();
       this.people.setRow(this.context.me, member);
+      void this.channels.follow(state);
     }
     if (known?.timeline.member.joined === member.joined) {
       this.setState(known, state);
@@ -213,20 +226,43 @@ export class Hall {
     timeline.root.hidden = id !== this.selected;
     byId("timelines").append(timeline.root);
     const roster = new Roster(this.group, id, this.people, () => this.drawMembers());
-    const button = known?.button ?? new StreamButton(id === this.group.id ? "wide" : "circle", () => this.select(id));
-    if (!known) byId("streams").append(button.root);
+    const button = known?.button ?? this.addButton(id);
     this.streams.set(id, { timeline, roster, button, numbering, state });
-    if (id === this.selected) void roster.load(state);
+    if (id === this.selected) this.loadMembers();
     this.drawMembers();
+  }
+
+  private addButton(id: Hash): StreamButton {
+    if (isChannel(id)) return this.channels.buttonOf(id);
+    const button = new StreamButton(id === this.group.id ? "wide" : "circle", () => this.select(id));
+    byId("streams").append(button.root);
+    return button;
+  }
+
+  private nameOf({ state }: Stream): string {
+    return this.channels.rows.get(state.head.stream)?.name ?? state.settings.name;
+  }
+
+  /** The stream whose roster says who is in `id`. */
+  private membersOf(id: Hash): Stream | undefined {
+    return this.streams.get(isChannel(id) ? this.group.id : id);
+  }
+
+  private loadMembers(): void {
+    const stream = this.membersOf(this.selected);
+    void stream?.roster.load(stream.state);
   }
 
   private close(id: Hash): void {
     const stream = this.streams.get(id);
     if (!stream) return;
     stream.timeline.root.remove();
-    stream.button.root.remove();
     this.streams.delete(id);
-    this.notices.show(id, "You are no longer in ", quoted(stream.state.settings.name), ".");
+    if (isChannel(id)) this.channels.draw();
+    else {
+      stream.button.root.remove();
+      this.notices.show(id, "You are no longer in ", quoted(stream.state.settings.name), ".");
+    }
     this.drawMembers();
   }
 
@@ -235,9 +271,10 @@ export class Hall {
     const isRuled = stream.state.settings.rules !== state.settings.rules;
     stream.state = state;
     if (isRuled) this.drawActions();
-    if (isRecounted && state.head.stream === this.selected) this.drawMembers();
+    if (isRecounted && stream === this.membersOf(this.selected)) this.drawMembers();
+    if (state.head.stream === this.group.id) void this.channels.follow(state);
     // The group's roster has the names.
-    if ([this.group.id, this.selected].includes(state.head.stream)) stream.roster.follow(state);
+    if (state.head.stream === this.group.id || stream === this.membersOf(this.selected)) stream.roster.follow(state);
   }
 
   private add({ stream: id, state, end, ...event }: Extract<Event, { kind: "Commits" }>): void {
@@ -259,15 +296,17 @@ export class Hall {
 
   /** A hidden page has no counts, so its title only says that something has come. */
   private drawTitle(hasNews = document.hidden && document.title.startsWith("●")): void {
-    const name = this.streams.get(this.selected)?.state.settings.name;
-    if (name !== undefined) document.title = `${hasNews ? "● " : ""}${inOrder(name)} · Guildhall`;
+    const stream = this.streams.get(this.selected);
+    if (stream) document.title = `${hasNews ? "● " : ""}${inOrder(this.nameOf(stream))} · Guildhall`;
   }
 
   /** Goes to where the user stopped reading the stream on screen. */
   private showUnread(): void {
     const timeline = this.streams.get(this.selected)?.timeline;
     const next = this.group.markers.find(({ stream }) => this.selected.startsWith(stream))?.next ?? 0n;
-    void timeline?.showUnread(next > timeline.member.joined ? next : timeline.member.joined + 1n);
+    // Nothing in a channel is news to someone who has never read it.
+    if (isChannel(this.selected) && next === 0n) timeline?.scrollToEnd();
+    else void timeline?.showUnread(next > timeline.member.joined ? next : timeline.member.joined + 1n);
   }
 
   private markRead(last: Commit): void {
@@ -285,19 +324,20 @@ export class Hall {
   private select(id: Hash): void {
     this.selected = id;
     this.kept.setOpen(id);
+    if (isChannel(id)) this.group.followChannel(id);
+    this.channels.draw();
     // One that ended the session is about every stream.
     if (this.liveness.isFollowing) clearProblem();
     this.composer.show(id);
     for (const [other, { timeline }] of this.streams) timeline.root.hidden = other !== id;
-    const stream = this.streams.get(id);
     this.showUnread();
-    void stream?.roster.load(stream.state);
+    this.loadMembers();
     this.drawMembers();
     for (const each of this.streams.keys()) this.draw(each);
   }
 
   private drawMembers(): void {
-    const stream = this.streams.get(this.selected);
+    const stream = this.membersOf(this.selected);
     byId("members").replaceChildren(...(stream?.roster.rows(stream.state.members) ?? []));
     this.people.draw();
     this.drawActions();
@@ -310,7 +350,8 @@ export class Hall {
         stream && {
           id,
           settings: stream.state.settings,
-          role: stream.roster.roleOf(this.context.me) ?? stream.timeline.member.role,
+          role: this.membersOf(id)?.roster.roleOf(this.context.me) ?? stream.timeline.member.role,
+          channel: this.channels.rows.get(id),
         }
       );
     };
@@ -325,14 +366,16 @@ export class Hall {
     // The count can be ahead of the tail, whose message is then read at once.
     const isRead = id === this.selected && this.lastRead?.stream === id && stream.timeline.isFollowing;
     const unread = isRead ? 0 : (this.counts.get(id) ?? 0);
-    stream.button.draw(state.settings.name, unread, id === this.selected);
+    stream.button.draw(this.nameOf(stream), unread, id === this.selected);
     if (id === this.selected) {
-      const { name, topic } = state.settings;
+      const [name, { topic }] = [this.nameOf(stream), state.settings];
+      const channel = this.channels.rows.get(id)?.is_archived ? "Archived channel" : "Channel";
+      const kind = id === this.group.id ? "Group" : isChannel(id) ? channel : "Circle";
       this.drawTitle();
       byId("title").replaceChildren(quoted(name));
       byId("topic").replaceChildren(...(topic ? [quoted(topic)] : []));
       byId("subtitle").replaceChildren(
-        `${this.selected === this.group.id ? "Group" : "Circle"} of ${count(state.members, "member")}`,
+        `${kind} of ${count((this.membersOf(id) ?? stream).state.members, "member")}`,
         ...(topic ? [" · ", quoted(topic)] : []),
       );
     }

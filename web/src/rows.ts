@@ -102,6 +102,16 @@ function describe(
     case "Certify":
     case "CertifyAtHome":
       return [people.label(content.user), content.certificate.number ? " replaced their key" : " added a recovery key"];
+    case "Channel":
+      if (content.value.kind === "Archive")
+        return [author, content.value.is_archived ? " archived a channel" : " reopened a channel"];
+      return [
+        author,
+        content.value.kind === "Create" ? " created the channel " : " renamed a channel to ",
+        quoted(content.value.name),
+      ];
+    case "BeginChannel":
+      return ["This channel began"];
     case "Upgrade":
       return ["The server moved this stream to a newer format"];
     case "Close":

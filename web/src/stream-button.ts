@@ -7,7 +7,7 @@ export class StreamButton {
   private readonly choose: HTMLElement;
   private readonly name = quoted("");
 
-  constructor(kind: "wide" | "circle", onClick: () => void) {
+  constructor(kind: "wide" | "channel" | "circle", onClick: () => void) {
     this.choose = button(kind, onClick, this.name);
     this.root = element("li", "", this.choose);
   }

@@ -22,7 +22,10 @@ interface Row {
 /** Whether its row has a name or a topic that a purge can take. */
 function showsText({ entry }: Commit): boolean {
   const kind = entry?.content.kind;
-  return (kind === "Set" || kind === "Create") && entry?.annex.covers.some((it) => it?.kind === "Salt") === true;
+  return (
+    (kind === "Set" || kind === "Create" || kind === "Channel") &&
+    entry?.annex.covers.some((it) => it?.kind === "Salt") === true
+  );
 }
 
 function reaches({ entry }: Commit, position: bigint): boolean {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use guildhall_client::{Client, Direction, Error, Event, Group, Options, Session, View};
 use guildhall_protocol::verify::{Commit, Receipt};
 use guildhall_protocol::{
-    CommitId, Hint, InviteLink, Policy, Refusal, SecretKey, StreamId, Window,
+    Class, CommitId, Hint, InviteLink, Policy, Refusal, Rule, SecretKey, Setting, StreamId, Window,
 };
 use rustix::process::Signal;
 use tokio::sync::watch;
@@ -66,9 +66,16 @@ async fn found(server: &Hint, report: &mut Report) -> Outcome<Owner> {
     let plans = group.create_circle(CIRCLE_NAME, Policy::Full).await?;
     let hidden = group.create_circle("Surprise", Policy::Full).await?;
     group.send_text(hidden, "Fireworks at ten. Tell nobody.").await?;
+    let news = group.create_channel("news", Policy::Full).await?;
+    group.set(news, Setting::Rule(Rule::ReadOnly(true))).await?;
+    group.send_text(news, "Welcome! Only moderators post here.").await?;
+    group.create_channel("lounge", Policy::Full).await?;
     let invite = group.invite(&[group.id().stream(), plans], INVITE_LIFETIME, None).await?;
     let details = [
-        format!("group {}, with the circle {CIRCLE_NAME:?} and a hidden one", short(group.id())),
+        format!(
+            "group {}, with two channels, the circle {CIRCLE_NAME:?} and a hidden one",
+            short(group.id())
+        ),
         format!("an invite of tenure {}, whose only address is ember's", invite.tenure),
     ];
     report.step(&format!("Founded {GROUP_NAME:?} on ember"), &details)?;
@@ -183,6 +190,10 @@ async fn join(
     let next = session.group().snapshot().await?;
     let circle_seal = next.stream(plans.id()).and_then(|plans| plans.seal());
     require(whole.seal().is_some() && circle_seal.is_some(), "ember sealed both streams")?;
+    let channels = session.group().channels().await?;
+    let news = channels.first().ok_or_else(|| broken("the channels are listed"))?.0;
+    let page = session.group().read(news, Window::newest(10)).await?.page;
+    require(page.iter().any(|it| it.header().class == Class::Message), "a channel can be read")?;
     let withheld = screen.iter().filter(|commit: &&Commit| commit.entry().is_none()).count();
     require(withheld == 1, "the retracted message is a withheld slot")?;
     let details = [
