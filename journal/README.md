@@ -15,6 +15,7 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [The tree over commit ids, and how it is stored](decisions/tree-shape.md)
 - [One signed statement, and tails that always start at the snapshot](decisions/one-statement.md)
 - [Where a stream starts](decisions/where-a-stream-starts.md)
+- [Channels](decisions/channels.md)
 - [Format 2 of streams, and invites that die with their maker](decisions/format-2.md), in part superseded by [Stream format 3, data format 4 and wire 4](decisions/format-3.md)
 - [Stream format 3, data format 4 and wire 4](decisions/format-3.md)
 - [One signature for a join, and predecessors: neither enters the format](decisions/signing-together.md)
