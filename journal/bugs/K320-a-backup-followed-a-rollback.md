@@ -39,7 +39,11 @@ In `machine`: `data_of_an_earlier_format_shows_a_lost_circle_from_an_erased_one`
 
 ## A rollback with memory
 
-**Open, and no fix was built.** `a_process_that_goes_back_with_its_disks_cannot_catch_up` in `machine/src/lineage.rs` is its expected failure.
+**Fixed.** The server alone cannot tell: with disks and memory put back, it is in a state that it was really in. But the backup is outside the snapshot. It has a row of its own in the lineage, and each cut first commits a command
+under that name. The server does so only while the row has all that the backup has seen, so no retry can catch it up.
 
-The server alone cannot tell: with disks and memory put back, it is in a state that it was really in, and a pause gives the same clock. But the backup is outside the snapshot, so this is no proof for `backup`.
-Each cut could commit a random mark under its directory's name, where the disks allow a write, and the next run could ask for it. That needs a field of the state and one of the backup.
+A cut waits at most 1 s for that commit, and goes on without it, since a server with failing disks needs its backup most. A copy of a backup's directory shares its row.
+
+**Cost.** One commit for each cut that has anything new, and 16 bytes for each directory.
+
+**Test.** `no_process_that_goes_back_with_its_disks_hides_that_from_a_backup`. It replaces the expected failure in `lineage.rs`, which asked the counts alone for what they cannot give.

@@ -50,6 +50,7 @@ pub struct Authority {
     /// Since when other servers' polls can be answered.
     pub(crate) listens_since: OnceLock<Instant>,
     pub(crate) promises: Promises,
+    pub(crate) start: Start,
     pub(crate) relayed_heads: RelayedHeads,
     /// As a standby: what this replica was last sent for each copy, and by whom.
     pub(crate) last_heads: Mutex<BTreeMap<TenureId, (PublicKey, Signed<Statement>)>>,
@@ -84,6 +85,7 @@ impl Authority {
             mismatches: Recent::new(SILENCE_KEPT),
             listens_since: OnceLock::new(),
             promises: Promises::default(),
+            start: <_>::default(),
             relayed_heads: RelayedHeads::default(),
             last_heads: Mutex::default(),
             silent_targets: Mutex::default(),
@@ -117,4 +119,12 @@ impl Inquiry {
     pub fn has_ended(&self) -> bool {
         *self.has_ended.borrow()
     }
+}
+
+/// How far this replica has got with recording its start with the server's witness.
+#[derive(Default)]
+pub struct Start {
+    pub is_recorded: watch::Sender<bool>,
+    /// The witness whose answer was last awaited in vain.
+    pub silent: Mutex<Option<Hint>>,
 }

@@ -28,6 +28,7 @@ impl Authority {
         self.replica.spawn(async move { authority.promises.follow(own).await });
         if shard.log.status().number == 0 {
             self.replica.spawn(crate::polling::poll_witnesses(self.clone()));
+            self.replica.spawn(crate::runs::record_start(self.clone()));
         }
     }
 
@@ -114,8 +115,8 @@ impl Authority {
             ReplicaRequest::Fragment { source, tenure, attempt, fragment } => {
                 return self.tenure(tenure).gather((source, attempt), fragment).await;
             }
-            ReplicaRequest::Cut { log, logs, since } => {
-                return backup::answer_cut(&self.replica, (log, logs), since).await;
+            ReplicaRequest::Cut { log, logs, since, seen } => {
+                return backup::answer_cut(&self.replica, (log, logs), since, seen).await;
             }
             ReplicaRequest::Reaches { tenure, attempt } => {
                 handoff::reaches(self.tenure(tenure), attempt).await
@@ -124,6 +125,7 @@ impl Authority {
                 handoff::take_checked(&self.tenure(tenure), attempt, extent, lent).await?
             }
             ReplicaRequest::Vouch { vouch, leaves, asked } => self.take_vouch(vouch, leaves, asked),
+            ReplicaRequest::HasStarted if self.has_started() => PeerFrame::Yes,
             ReplicaRequest::HasInquired { log } => {
                 let has_ended =
                     self.inquiries.get(usize::from(log)).is_some_and(|it| it.has_ended());
@@ -200,6 +202,7 @@ impl Authority {
             PeerRequest::Fits { tenure, attempt, bytes, footprint } => {
                 handoff::fits(&self.tenure(tenure), caller, attempt, (bytes, footprint)).await?
             }
+            PeerRequest::Runs { tick } => self.keep_run(caller, tick).await?,
             PeerRequest::Addresses { card } => self.take_addresses(caller, card).await?,
             PeerRequest::Card { tenure, card } => {
                 self.tenure(tenure).take_card(caller, card).await?
@@ -210,8 +213,8 @@ impl Authority {
             PeerRequest::HasMore { group, owner, streams } => {
                 self.has_more(caller, (group, owner), streams).await?
             }
-            PeerRequest::PurgedIn { tenure, heads, period, branch } => {
-                self.tenure(tenure).purged_in((caller, branch), heads, period).await?
+            PeerRequest::PurgedIn { tenure, heads, period, branch, order } => {
+                self.tenure(tenure).purged_in((caller, (branch, order)), heads, period).await?
             }
             PeerRequest::Carry { group, chain, parcel } => {
                 self.carry(caller, (group, chain), parcel).await?

@@ -45,7 +45,7 @@ impl Authority {
 
     /// The servers of which one must answer before `group` is served. Empty if it waits for none.
     fn awaited_by<'a>(&self, group: &'a Group) -> Vec<&'a Hint> {
-        let has_inquired = self.has_inquired(group.id().group);
+        let has_inquired = self.has_inquired(group.id().group) || self.has_named_witness();
         if !group.tenure.governs() || has_inquired && group.tenure.standby().is_none() {
             return Vec::new();
         }
@@ -78,10 +78,12 @@ impl Authority {
     /// The groups that are not served because this replica has called their witnesses in vain.
     pub fn unwitnessed_groups(&self) -> Vec<GroupId> {
         let views = Vec::from_iter(self.replica.shards.iter().map(Shard::view));
+        let is_unrecorded = self.awaited_witness().is_some();
         let waits = |group: &&Arc<Group>| {
             let awaited = self.awaited_by(group);
-            awaited.iter().any(|hint| self.silences.is_recent(hint))
-                && !awaited.iter().any(|hint| self.mismatches.is_recent(hint))
+            is_unrecorded && group.tenure.governs()
+                || awaited.iter().any(|hint| self.silences.is_recent(hint))
+                    && !awaited.iter().any(|hint| self.mismatches.is_recent(hint))
         };
         let groups = views.iter().flat_map(|view| view.groups.values());
         groups.filter(waits).map(|group| group.id().group).collect()
@@ -90,6 +92,7 @@ impl Authority {
     /// Takes the operator's word that the silent witnesses know no better. Each is waited for again
     /// only once it has filed the chain anew.
     pub async fn confirm_silence(&self) -> Result<(), Problem> {
+        self.give_up_witnesses().await?;
         // They are asked anew, since a fellow may be waiting where this replica is not.
         let (all, mut silent) = (self.all_lessors(), BTreeSet::new());
         let mut answers = FuturesUnordered::new();
@@ -129,6 +132,11 @@ impl LocalTenure {
 
     /// Ends the request unless the witnesses have had their say, and lately enough.
     pub(crate) async fn check_lease(&self) -> Answer<()> {
+        if !self.authority.has_started()
+            && self.glance().is_some_and(|it| it.group.tenure.governs())
+        {
+            self.authority.check_recorded().await?;
+        }
         if !self.authority.has_inquired(self.id.group) {
             // Nobody can be heard without a quorum.
             self.shard().log.confirm().await?;

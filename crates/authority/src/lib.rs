@@ -36,6 +36,7 @@ mod relayed_heads;
 mod reopening;
 mod retirement;
 mod rollback;
+mod runs;
 mod showing;
 mod snapshot;
 mod stapling;

@@ -22,7 +22,8 @@ use crate::Authority;
 use crate::comparing::Comparisons;
 use crate::moment::Moment;
 use crate::peers::Peer;
-use crate::rollback::{hold_if_lost, keep_ticking, signed_tick};
+use crate::rollback::{hold_if_lost, signed_tick};
+use crate::runs::keep_ticking;
 use crate::witnesses::{has_governed, possible_rivals, predecessor_of, witnesses_of};
 
 /// A reader takes a vouch for 10 s, so two in a row can be lost.
@@ -60,7 +61,7 @@ pub async fn poll_witnesses(authority: Arc<Authority>) {
 async fn lead(authority: Arc<Authority>) {
     let replica = &authority.replica;
     let mut phases = Vec::from_iter(replica.shards.iter().map(|it| it.state.phases.subscribe()));
-    let (run, ticking) = (Arc::new(OnceLock::new()), replica.clone());
+    let (run, ticking) = (Arc::new(OnceLock::new()), authority.clone());
     let drawn = run.clone();
     let _ticks = Task::spawn(async move { keep_ticking(&ticking, &drawn).await });
     let mut polls = BTreeMap::<Hint, (watch::Sender<Witnessed>, Task)>::new();

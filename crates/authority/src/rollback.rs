@@ -1,13 +1,12 @@
 //! Finds out from witnesses that all of this server's disks have gone back, which nothing on them shows.
 
-use std::sync::OnceLock;
 use std::time::Duration;
 
-use guildhall_flow::{RETRY_MAX, SWEEP_PERIOD, Unavailable};
-use guildhall_machine::{Command, Group};
+use guildhall_flow::Unavailable;
+use guildhall_machine::Command;
 use guildhall_protocol::{Signed, Tick};
 use guildhall_replica::{Replica, hold_all};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 /// How long a group's first answer after a start waits for a witness, or a target's promise.
 pub const WITNESS_WAIT: Duration = Duration::from_secs(2);
@@ -16,34 +15,12 @@ pub const WITNESS_WAIT: Duration = Duration::from_secs(2);
 const UNMARKED_FORMAT: u8 = 4;
 
 /// Keeps the ticks from before a restore under that format from passing for lost ones.
-async fn mark_earlier_hold(replica: &Replica) -> Result<(), Unavailable> {
+pub async fn mark_earlier_hold(replica: &Replica) -> Result<(), Unavailable> {
     let first = &replica.shards[0];
     if replica.opened_format == UNMARKED_FORMAT && first.view().ticks.is_blank() {
         first.propose(&Command::MarkHold).await?;
     }
     Ok(())
-}
-
-/// Commits the ticks of a new `run`, for as long as the server serves a group that has a witness, or is
-/// a standby. A copy of it that is held, and has not been fed since, signs none, or the server itself would
-/// take them for its own.
-pub async fn keep_ticking(replica: &Replica, run: &OnceLock<u64>) {
-    let own = replica.config.key.public();
-    let is_witnessed = |group: &Group| {
-        let has_standby = group.tenure.standby().is_some();
-        group.tenure.governs() && (has_standby || group.homes.largest().any(|home| home != own))
-            || group.tenure.following.as_ref().is_some_and(|it| !it.went_back)
-    };
-    while mark_earlier_hold(replica).await.is_err() {
-        sleep(RETRY_MAX).await;
-    }
-    loop {
-        if replica.shards.iter().any(|it| it.view().groups.values().any(|it| is_witnessed(it))) {
-            let run = *run.get_or_init(|| replica.host.random.below(u64::MAX));
-            let _ = replica.shards[0].propose(&Command::Ticked { run }).await;
-        }
-        sleep(SWEEP_PERIOD).await;
-    }
 }
 
 /// Commits a first tick, if the log has none. Disks that go back to before that cannot tell to when.

@@ -55,6 +55,10 @@ impl View {
                 ticks.into_iter().for_each(|tick| witnessed.keep(tick));
                 Some(Outcome::Done)
             }
+            Command::ListWitnesses { old, new } => {
+                let is_due = self.witnesses == old || self.witnesses == new;
+                is_due.then(|| self.witnesses = new).map(|()| Outcome::Done)
+            }
             Command::WentBack { since, shown } => Some(self.went_back(since, shown, changes)),
             Command::Learn(known) => Some(self.learn(known, changes)),
             Command::ChangeBranch { known, left } => self.change_branch(known, left, changes),
@@ -162,7 +166,7 @@ impl View {
             changes.phases.insert(last);
         }
         self.directory.insert(group, Arc::new(known));
-        self.erase_if_dismissed(group, changes);
+        self.end_appointment(group, changes);
         Outcome::Done
     }
 

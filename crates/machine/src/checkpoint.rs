@@ -19,6 +19,7 @@ mod retries;
 mod save;
 mod seconds;
 mod table;
+mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -100,6 +101,7 @@ pub fn spaces_of_stream(blocks: Space) -> [Space; 5] {
 fn spaces(view: &View) -> BTreeSet<Space> {
     let mut twice = vec![ROOT.space, orders::SPACE, losses::SPACE, deposits::SPACE];
     let mut once = Vec::new();
+    twice.push(witnesses::SPACE);
     for group in view.groups.values() {
         twice.extend(spaces_of_tenure(group.id(), group.tenure.arrival));
         for stream in group.streams.values() {
@@ -184,6 +186,7 @@ fn load_from(
         offers: fold(offers).collect(),
         mandates,
         ticks: Arc::new(ticks),
+        witnesses: witnesses::load(store)?,
         lineage,
         accounts: Arc::new(OrdMap::from_iter(fold(handles)).into()),
         vaults: (fold(vaults).collect(), closures).into(),

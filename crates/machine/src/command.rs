@@ -186,6 +186,11 @@ pub enum Command {
         tenure: TenureId,
         slots: Vec<(StreamId, u64)>,
     },
+    /// Replaces the witnesses of this server's runs, unless another list has replaced `old`.
+    ListWitnesses {
+        old: crate::Witnesses,
+        new: crate::Witnesses,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

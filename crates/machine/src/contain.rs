@@ -95,6 +95,7 @@ impl Command {
             Tick
             | Ticked { .. }
             | MarkHold
+            | ListWitnesses { .. }
             | Witnessed(_)
             | WentBack { .. }
             | Admin(_)

@@ -89,6 +89,7 @@ impl Digest {
         changed(&mut rows, old.vaults.rows(), new.vaults.rows(), |user, it| row("vault", user, it));
         changed(&mut rows, &old.rulings, &new.rulings, |subject, it| row("ruling", subject, it));
         changed(&mut rows, &old.orders.last, &new.orders.last, |thing, it| row("order", thing, it));
+        changed(&mut rows, &old.witnesses, &new.witnesses, |key, it| row("witness", key, it));
         if old.ticks != new.ticks {
             rows.extend([&old, &new].map(|view| row("ticks", (), &view.ticks)));
         }

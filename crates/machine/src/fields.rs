@@ -36,6 +36,7 @@ impl View {
             orders,
             ticks,
             lineage,
+            witnesses,
             older_format: _,
             erasures: _,
             unsaved_copies: _,
@@ -45,6 +46,7 @@ impl View {
         let indexed = accounts.handles().values().filter(|user| accounts.has(user)).count();
         let accounts = &(accounts.handles(), indexed, accounts.len());
         add("the log", &[("time", time), ("directory", directory), ("offers", offers)]);
+        add("the log", &[("witnesses", witnesses)]);
         add("the log", &[("mandates", mandates), ("accounts", accounts), ("vaults", vaults)]);
         add("the log", &[("rulings", rulings), ("ticks", ticks), ("lineage", lineage)]);
         add("the log", &[("orders", orders), ("stored losses", stored_losses)]);

@@ -81,6 +81,8 @@ pub(crate) enum Rule {
     /// A reopening takes any released copy, and passes over an unfinished one, which it erases. It
     /// leaves a standby its copy.
     AnyWholeCopy,
+    /// A promised copy that a loss has passed over is shelved.
+    PromisesAreShelved,
     /// Only an entry that is committed brings a home's addresses.
     ContactsWithCommits,
     /// A tenure keeps the addresses of a former server that has erased its copy.
@@ -111,6 +113,7 @@ impl Rule {
             TiedInvites | StrangersApart | SlowReturns | JoinsOutdateLeaves => 5,
             SealsSignedAhead => 5,
             AnyWholeCopy => 5,
+            PromisesAreShelved => 6,
             LostVaults | OnlyHoldsSettleTicks | RollbacksMarkVaults => 5,
             ContactsWithCommits | FormersAreKept => 5,
             Disputes => 5,

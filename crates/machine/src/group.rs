@@ -177,8 +177,10 @@ pub enum Halt {
     Failed(Box<Phase>),
     /// Its branch [yields to](Chain::yields_to) a rival.
     Disputed,
-    /// It is a standby's copy of that tenure, which may still be needed although the appointment has ended.
+    /// It is a standby's copy of that tenure, which a loss has passed over.
     FormerStandby,
+    /// The same, of the target of this order. The group's server may never have heard of that.
+    FormerTarget(Box<Signed<Order>>),
 }
 
 impl TenureState {
@@ -234,9 +236,9 @@ impl TenureState {
         matches!(self.phase, Phase::Serving | Phase::Copying(_) | Phase::Frozen(_))
     }
 
-    /// See [`Halt::FormerStandby`].
+    /// See [`Halt::FormerStandby`]. A former target's counts too.
     pub fn is_former_standbys(&self) -> bool {
-        matches!(self.phase, Phase::Halted(Halt::FormerStandby))
+        matches!(self.phase, Phase::Halted(Halt::FormerStandby | Halt::FormerTarget(_)))
     }
 
     pub fn takes_writes(&self) -> bool {

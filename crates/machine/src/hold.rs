@@ -37,7 +37,7 @@ impl TenureState {
         }
     }
 
-    fn unheld_phase(&self) -> &Phase {
+    pub(super) fn unheld_phase(&self) -> &Phase {
         match &self.phase {
             Phase::Halted(
                 Halt::Held(before) | Halt::Failed(before) | Halt::Restored { before, .. },

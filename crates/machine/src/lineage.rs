@@ -3,6 +3,9 @@
 //! Disks go back only while no process of theirs lives, so each process proposes on one branch of a
 //! log's history. A view that has as many of each process's commands as another therefore has them all,
 //! whatever it has erased or handed on since.
+//!
+//! Memory that goes back with the disks brings its process back, whose count can catch up. So each backup
+//! has a row too, which only that backup raises, and only while the row has all that it has seen.
 
 use std::sync::Arc;
 
@@ -13,13 +16,33 @@ use serde::{Deserialize, Serialize};
 use crate::{Group, Process, TenureId, diff};
 
 /// How many commands each process has had applied. No row ever goes: one that did could
-/// not be told from one that a rollback took. Each start of a replica adds at most one, of 16 bytes.
+/// not be told from one that a rollback took. Each start of a replica, and each new backup, adds at most one, of 16 bytes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineage(OrdMap<Process, u64>);
+
+/// How far a backup has followed a [`Lineage`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Seen {
+    /// Of its own row.
+    pub name: Process,
+    own: u64,
+    all: u64,
+}
 
 impl Lineage {
     pub(crate) fn count(&mut self, process: Process) {
         *self.0.entry(process).or_default() += 1;
+    }
+
+    /// What the backup `name`, which holds this lineage, has seen.
+    pub fn seen_by(&self, name: Process) -> Seen {
+        Seen { name, own: self.0.get(&name).copied().unwrap_or(0), all: self.0.values().sum() }
+    }
+
+    /// Whether the backup that has `seen` an earlier lineage should be counted before its next cut.
+    pub fn is_due(&self, seen: Seen) -> bool {
+        let now = self.seen_by(seen.name);
+        now.own >= seen.own && now.all != seen.all
     }
 
     /// Whether every command that `old` has counted is counted here too.
@@ -42,21 +65,5 @@ impl Lineage {
         let heads = Vec::from_iter(streams.map(|stream| stream.tip().previous()));
         let digest = hash(Tag::Server, &("lineage", heads));
         Self(OrdMap::unit(std::array::from_fn(|index| digest.0[index]), 0))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "K320: another branch passes for a later state")]
-    fn a_process_that_goes_back_with_its_disks_cannot_catch_up() {
-        let (process, mut snapshot) = ([1; 8], Lineage::default());
-        snapshot.count(process);
-        let [mut backup, mut resumed] = [snapshot.clone(), snapshot];
-        backup.count(process);
-        (0..2).for_each(|_| resumed.count(process));
-        assert!(!resumed.descends_from(&backup), "K320: another branch passes for a later state");
     }
 }

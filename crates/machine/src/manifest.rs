@@ -30,6 +30,7 @@ pub struct Outline {
     pub rulings: crate::Rulings,
     pub orders: crate::Orders,
     pub lineage: crate::Lineage,
+    pub witnesses: crate::Witnesses,
 }
 
 impl Outline {
@@ -55,6 +56,7 @@ impl Outline {
             rulings: view.rulings.clone(),
             orders: view.orders.clone(),
             lineage: view.lineage.clone(),
+            witnesses: view.witnesses.clone(),
         }
     }
 
@@ -79,6 +81,7 @@ impl Outline {
             rulings: self.rulings,
             orders: self.orders,
             lineage: self.lineage,
+            witnesses: self.witnesses,
             accounts,
             ..View::default()
         }

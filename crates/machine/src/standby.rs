@@ -9,14 +9,13 @@ use std::sync::Arc;
 
 use guildhall_protocol::limits::LINK_HOMES_MAX;
 use guildhall_protocol::{
-    Amendment, Chain, Content, Contest, GroupId, Hint, Move, Provision, PublicKey, Record, Salt,
-    SecretKey, Signature, Signed, StreamId, Time,
+    Amendment, Chain, Content, Hint, Move, PublicKey, Record, Salt, SecretKey, Signature, Signed,
+    StreamId, Time,
 };
 
-use super::format::Rule;
 use super::{
-    Awaited, Caused, Changes, Following, Group, Halt, Keeper, Known, LastCut, NextStep, Outcome,
-    Phase, Roll, TenureId, TenureState, View,
+    Caused, Changes, Following, Group, Keeper, Known, LastCut, NextStep, Outcome, Phase, Roll,
+    TenureId, TenureState, View,
 };
 use crate::history::Stream;
 
@@ -208,19 +207,6 @@ impl View {
         changes.phases.extend([from, new.id]);
     }
 
-    /// Drops a copy and its key. Of a standby's whole copy it drops only what a handoff has added.
-    pub(super) fn discard(&mut self, id: TenureId, changes: &mut Changes) {
-        let Some(copy) = self.group_mut(id).filter(|it| it.tenure.last_cut().is_some()) else {
-            return self.erase(id, changes);
-        };
-        let tenure = Arc::make_mut(&mut copy.tenure);
-        tenure.awaited = Awaited::default();
-        let standby = TenureState::of_standby(id, tenure.stored_as.1, tenure.chain.clone());
-        self.rename(id, standby, changes);
-        self.erasures += 1;
-        self.erase_if_dismissed(id.group, changes);
-    }
-
     /// Takes `copy`, a standby's after an import. `None` if it does not end where a cut says.
     pub(super) fn finish_cut(
         &mut self,
@@ -288,62 +274,4 @@ impl View {
         }
         self.erase(id.spare(), changes);
     }
-
-    /// Erases a standby's copies once the filed chain has gone on to end the appointment, unless
-    /// that was by coming here: this server may have been restored since, and have no other. A whole
-    /// one is only stopped if a loss or another branch has ended it, since it may be all that is left of what was lost.
-    /// So is one whose own loss a witness may have.
-    pub(super) fn erase_if_dismissed(&mut self, group: GroupId, changes: &mut Changes) {
-        let Some(known) = self.directory.get(&group).cloned() else { return };
-        let chain = &known.chain;
-        // Nobody waited for it meanwhile, so a copy from before cannot serve a new appointment.
-        let has_had_other = |own: &Chain| {
-            chain.records()[own.records().len()..].iter().any(|it| names_other(it, own))
-        };
-        let is_dismissed = |it: &&Arc<Group>| {
-            let own = it.tenure.chain.provisions().standby;
-            let has_ended = match it.tenure.chain.contest(chain) {
-                Contest::Longer => {
-                    own != chain.provisions().standby || has_had_other(&it.tenure.chain)
-                }
-                Contest::Wins => self.rules().has(Rule::Disputes),
-                _ => false,
-            };
-            matches!(it.tenure.phase, Phase::Standby)
-                && own != Some(chain.current().server)
-                && has_ended
-        };
-        let is_kept = |TenureState { chain: own, .. }: &TenureState| {
-            let mut later = chain.records().iter().skip(own.records().len());
-            let end = later.find(|it| matches!(it, Record::Loss(_)) || names_other(it, own));
-            let has_loss =
-                matches!(end, Some(Record::Loss(_))) || self.stored_losses.contains_key(&group);
-            self.rules().has(Rule::AnyWholeCopy) && (has_loss || !chain.has(own.last()))
-        };
-        let dismissed = self.held(group).filter(is_dismissed).map(|it| it.tenure.clone());
-        for (is_kept, copy) in Vec::from_iter(dismissed.map(|it| (is_kept(&it), it))) {
-            // A spare comes after the newer copy beside it.
-            let is_spare = (self.held(group))
-                .any(|it| it.tenure.is_former_standbys() && it.tenure.chain == copy.chain);
-            if !is_kept || copy.last_cut().is_none() || is_spare {
-                self.erase(copy.id, changes);
-                continue;
-            }
-            let id =
-                Some(TenureId::current(&copy.chain)).filter(|it| !self.groups.contains_key(it));
-            let id = id.unwrap_or_else(|| self.id_out_of_the_way(copy.id));
-            let stopped = TenureState::of_standby(id, copy.stored_as.1, copy.chain.clone());
-            let phase = Phase::Halted(Halt::FormerStandby);
-            self.rename(copy.id, TenureState { phase, ..stopped }, changes);
-            self.stop_following(id, changes);
-            self.group_mut(id).into_iter().for_each(Group::cease_to_be_copy);
-            self.make_way_for(&known, changes);
-        }
-    }
-}
-
-/// Whether `record` dismisses or replaces the standby of `chain`.
-fn names_other(record: &Record, chain: &Chain) -> bool {
-    matches!(record, Record::Amendment { amendment, .. }
-        if matches!(amendment.value.change, Provision::Standby(it) if it != chain.provisions().standby))
 }

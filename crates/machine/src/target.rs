@@ -247,7 +247,7 @@ impl View {
             return None;
         }
         let superseded: Vec<_> = copies.iter().map(|(tenure, _)| tenure.id).collect();
-        superseded.into_iter().for_each(|id| self.discard(id, changes));
+        superseded.into_iter().for_each(|id| self.discard_for(id, Some(&known.chain), changes));
         self.offers.insert(id.group, (id.number, attempt));
         let tenure =
             TenureState::new(id, attempt, known.chain.clone(), key, Phase::Incoming(incoming));

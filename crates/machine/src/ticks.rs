@@ -4,7 +4,7 @@
 //! in its log shows that the log has lost its end, whatever any clock says.
 
 use guildhall_protocol::limits::WITNESSED_RUNS_MAX;
-use guildhall_protocol::{PublicKey, Signed, Tick, Time};
+use guildhall_protocol::{Hint, PublicKey, Signed, Tick, Time};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 const RUNS_MAX: usize = 256;
 /// Servers whose ticks are kept. Further ones have no witness here.
 const WITNESSED_SERVERS_MAX: usize = 4096;
+
+/// The servers that must [record](guildhall_tenure::runs) this one's start. Only the first log has any.
+pub type Witnesses = OrdMap<PublicKey, Hint>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Run {
@@ -63,6 +66,11 @@ impl Ticks {
         self.runs.is_empty() && !self.was_held()
     }
 
+    /// Whether the groups have been held, with no tick since.
+    pub fn is_held(&self) -> bool {
+        self.runs.is_empty() && self.was_held()
+    }
+
     /// Whether there is any since the groups were last held.
     pub fn has_begun(&self) -> bool {
         !self.runs.is_empty()
@@ -88,8 +96,7 @@ impl Ticks {
     /// must be current.
     pub fn lost_since(&self, tick: &Tick) -> Option<Time> {
         let before = self.runs.iter().map(|run| run.time).filter(|time| *time <= tick.time).max();
-        let is_known = self.runs.is_empty() && self.was_held();
-        (!is_known && !self.has(tick)).then(|| before.unwrap_or(self.settled))
+        (!self.is_held() && !self.has(tick)).then(|| before.unwrap_or(self.settled))
     }
 }
 
@@ -101,6 +108,10 @@ pub struct Witnessed(OrdMap<PublicKey, Vec<Signed<Tick>>>);
 impl Witnessed {
     pub fn of(&self, server: &PublicKey) -> &[Signed<Tick>] {
         self.0.get(server).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn has_room_for(&self, server: &PublicKey) -> bool {
+        self.0.contains_key(server) || self.0.len() < WITNESSED_SERVERS_MAX
     }
 
     pub fn all(&self) -> impl Iterator<Item = &Signed<Tick>> {
@@ -120,7 +131,7 @@ impl Witnessed {
         let Tick { server, run, count, .. } = signed.value;
         let mut kept = self.of(&server).to_vec();
         let is_old = kept.iter().any(|it| it.value.run == run && it.value.count >= count);
-        if is_old || kept.is_empty() && self.0.len() >= WITNESSED_SERVERS_MAX {
+        if is_old || !self.has_room_for(&server) {
             return;
         }
         kept.retain(|it| it.value.run != run);

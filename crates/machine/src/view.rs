@@ -35,6 +35,7 @@ pub struct View {
     pub orders: crate::Orders,
     pub ticks: Arc<Ticks>,
     pub lineage: crate::Lineage,
+    pub witnesses: crate::Witnesses,
     /// Rises whenever text or a key must leave the disk. Not replicated.
     pub erasures: u64,
     /// The bytes of each incoming copy that no checkpoint has stored. Not replicated.

@@ -77,6 +77,8 @@ pub enum PeerRequest {
     Time { tenure: TenureId, attempt: u64 },
     /// By a server that the answerer may have to call, as an authority or a standby: where it is.
     Addresses { card: Signed<Card> },
+    /// By a server, to its named witness: store this, and show all that you keep of my runs.
+    Runs { tick: Option<Signed<guildhall_protocol::Tick>> },
     /// By a source, to a standby that has no room: commits that purge, each as a run of its own.
     Purges { tenure: TenureId, attempt: u64, runs: Vec<Run> },
     /// By a standby or a handoff's target, to its source: a block that it has lost.
@@ -97,6 +99,8 @@ pub enum PeerRequest {
         heads: Vec<Head>,
         period: RangeInclusive<Time>,
         branch: Option<ChainPart>,
+        /// Of a handoff's target: the order by which it got its copy.
+        order: Option<Box<Signed<Order>>>,
     },
     /// By a handoff's source, to a home: bring this to the server that `chain` ends with.
     Carry { group: GroupId, chain: ChainPart, parcel: guildhall_protocol::Parcel },
@@ -154,6 +158,8 @@ pub enum ReplicaRequest {
     Checked { tenure: TenureId, attempt: u64, extent: Extent, lent: Lent },
     /// Has this replica, since its start, asked whether the groups of one log have gone on elsewhere?
     HasInquired { log: u8 },
+    /// Is this replica's start recorded with the server's witness?
+    HasStarted,
     /// Do all this replica's logs and disks work? The asker's oldest call to a disk is so old.
     Fit { waited_periods: u32 },
     /// Does this replica keep up with its logs, and has none of their recent writes taken longer?
@@ -171,7 +177,7 @@ pub enum ReplicaRequest {
     /// A fragment that `source` has sent to the asker, for this replica to put with the others.
     Fragment { source: PublicKey, tenure: TenureId, attempt: u64, fragment: Fragment },
     /// By a backup: a cut of one of so many logs, as a difference from an earlier one.
-    Cut { log: u8, logs: u8, since: Option<u64> },
+    Cut { log: u8, logs: u8, since: Option<u64>, seen: guildhall_machine::Seen },
     /// Keep this vouch. `No` says that the replica lacks its leaves.
     Vouch {
         vouch: (guildhall_protocol::Hint, Signed<Vouch>),
@@ -247,6 +253,7 @@ pub enum PeerFrame {
     Certificates(Vec<(PublicKey, Certificate, Option<Signature>)>),
     /// A standby has more than any copy that lacks one of these commits.
     MoreUnless(Vec<Head>),
+    Runs(Vec<Signed<guildhall_protocol::Tick>>),
     /// A standby has seen the circles spent.
     Roll(guildhall_machine::Roll),
     /// The statement of a tail's frame, or of a standby's last cut.

@@ -197,8 +197,8 @@ impl GroupStatus {
                 "held: one of its commands met a bug in this program, which the log names. Nothing is lost"
             }
             Phase::Halted(Halt::Disputed) => "disputed: shown a rival branch of its chain",
-            Phase::Halted(Halt::FormerStandby) => {
-                "stopped: a former standby's copy, which may have commits that the group has lost"
+            Phase::Halted(Halt::FormerStandby | Halt::FormerTarget(_)) => {
+                "stopped: a former standby's or target's copy, which may have commits that the group has lost"
             }
             Phase::Halted(Halt::LostCommits) => "stopped: shown a head that it signed and has lost",
         };

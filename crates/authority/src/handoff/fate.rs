@@ -10,6 +10,7 @@ use guildhall_machine::{Command, Known, TargetStep, TenureId, TenureState};
 use guildhall_protocol::{Chain, ChainPart, Endorsement, Frame, Hint, Record, Request, Signed};
 use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
 use guildhall_replica::{Answer, Floor, Load};
+use guildhall_tenure::fate::Course;
 use tokio::time::{Instant, sleep};
 
 use crate::peers::Peer;
@@ -54,15 +55,23 @@ async fn ask_source(local: &LocalTenure, attempt: u64, source: &Hint) {
             Some(Heard::Peer(PeerFrame::No)) => is_dead = true,
             Some(Heard::Client(Frame::Chain(part))) => {
                 if let Some(known) = continued(local, &tenure, part).await {
-                    replica.learn(id.group, &known.chain.part(0, known.card));
-                    shown = Some(known.chain);
+                    replica.learn(id.group, &known.chain.part(0, known.card.clone()));
+                    shown = Some(known);
                 }
             }
             _ => {}
         }
-        let filed = replica.known(id.group).map(|known| known.chain.clone());
-        let mut chains = shown.into_iter().chain(filed);
-        let even_ready = chains.find_map(|chain| has_passed_by(&chain, &tenure)).unwrap_or(is_dead);
+        let filed = replica.known(id.group).map(|known| Known::clone(&known));
+        let judged = |known: Known| Some((has_passed_by(&known.chain, &tenure)?, known));
+        let judged = shown.into_iter().chain(filed).find_map(judged);
+        let even_ready = judged.as_ref().map_or(is_dead, |(has_passed, _)| *has_passed);
+        // The log goes by the filed chain in whether to shelve the copy.
+        if let Some((true, known)) = &judged
+            && tenure.course_past(&known.chain) == Course::Lost
+        {
+            let _ = give_way(local, attempt, known).await;
+            continue;
+        }
         let is_in_the_way = !(replica.space.has_room(Floor::Additions)
             && replica.memory.has_room())
             && tenure.incoming().is_some_and(|copy| copy.ready.is_none());
@@ -81,28 +90,13 @@ async fn ask_source(local: &LocalTenure, attempt: u64, source: &Hint) {
     }
 }
 
-/// Drops a promised copy that is held, if the group has gone on by another record, or if its source serves
-/// on and no release to this server is known.
-pub(super) async fn drop_if_abandoned(local: &LocalTenure) -> Option<()> {
-    let (replica, tenure) = (local.replica(), local.glance()?.group.tenure.clone());
-    let source = Peer::new(replica, tenure.counterpart().filter(|_| tenure.is_held_copy())?);
-    let moved = || replica.known(local.id.group).filter(|it| it.tenure() >= local.id);
-    let elsewhere = moved().filter(|known| {
-        let taken = known.chain.tenure(local.id.number);
-        known.chain.has(tenure.chain.last())
-            && taken.is_some_and(|it| it.server != replica.config.key.public())
-    });
-    let is_safe_elsewhere = match elsewhere.as_ref().and_then(|it| Some((it.hint()?, it.tenure())))
-    {
-        Some((hint, last)) => local.is_settled_at(hint, last).await,
-        None => false,
-    };
-    if !is_safe_elsewhere {
-        let request = PeerRequest::Fate { tenure: local.id, attempt: tenure.arrival };
-        let answer = source.ask(&request, Lane::History, WAIT_LIMIT).await?;
-        (matches!(answer, PeerFrame::No) && moved().is_none()).then_some(())?;
-    }
-    discard(local, tenure.arrival, true).await.ok()
+/// Whether the source of a held `copy` serves on, with no release to this server known.
+pub(super) async fn is_abandoned(local: &LocalTenure, copy: &TenureState) -> bool {
+    let (replica, Some(source)) = (local.replica(), copy.counterpart()) else { return false };
+    let request = PeerRequest::Fate { tenure: local.id, attempt: copy.arrival };
+    let answer = Peer::new(replica, source).ask(&request, Lane::History, WAIT_LIMIT).await;
+    matches!(answer, Some(PeerFrame::No))
+        && replica.known(local.id.group).is_none_or(|it| it.tenure() < local.id)
 }
 
 /// A source can say for ever that an attempt goes on, and release it long after the group has gone

@@ -7,10 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use guildhall_machine::history::Reader;
-use guildhall_machine::{Command, FORETOLD_MAX, Foretold, Group, Known, TenureId};
+use guildhall_machine::{Command, FORETOLD_MAX, Foretold, Group, Halt, Known, Phase, TenureId};
 use guildhall_protocol::limits::MISSING_RANGES_MAX;
 use guildhall_protocol::{
-    Chain, ChainPart, Contest, Hash, Head, Positions, PublicKey, StreamId, Time,
+    Chain, ChainPart, Contest, Hash, Head, Order, Positions, PublicKey, Signed, StreamId, Tagged,
+    Time,
 };
 use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
 use guildhall_replica::{Answer, Load, bad_request};
@@ -193,11 +194,17 @@ async fn ask(
 ) -> Option<Result<Purged, ()>> {
     let link = Peer::new(local.replica(), &authority_of(local.replica(), known)?);
     let mut all = None::<Purged>;
-    let own = local.glance()?.group.tenure.chain.clone();
+    let copy = local.glance()?.group.tenure.clone();
+    let own = &copy.chain;
+    let order = || match &copy.phase {
+        Phase::Halted(Halt::FormerTarget(order)) => Some(order.clone()),
+        _ => None,
+    };
     for heads in heads.chunks(HEADS_MAX) {
         let (tenure, period) = (TenureId::current(&known.chain), period.clone());
         let branch = own.fork(&known.chain).map(|fork| own.part(fork as u32, None));
-        let request = PeerRequest::PurgedIn { tenure, heads: heads.to_vec(), period, branch };
+        let request =
+            PeerRequest::PurgedIn { tenure, heads: heads.to_vec(), period, branch, order: order() };
         match local.authority.call_peer(&link, request).await? {
             Heard::Peer(PeerFrame::Purged { time, ranges, names, lacking })
                 if ranges.len() == heads.len() =>
@@ -214,12 +221,21 @@ async fn ask(
     all.map(Ok)
 }
 
-/// Whether `server` has been given the group on `branch`, which `chain` has beaten.
-fn has_held_on(chain: &Chain, branch: &ChainPart, server: PublicKey) -> bool {
-    chain.rival(branch).is_some_and(|it| {
-        chain.contest(&it) == Contest::Loses
-            && (it.has_had_standby(server) || has_governed(&it, server))
-    })
+/// What a server shows to prove that it has held the group: as in [`PeerRequest::PurgedIn`].
+pub type Credentials = (Option<ChainPart>, Option<Box<Signed<Order>>>);
+
+/// Whether `server` has been given the group, on `chain` or on a branch which that has beaten.
+fn has_held(chain: &Chain, (branch, order): Credentials, server: PublicKey) -> bool {
+    let beaten = branch.and_then(|it| chain.rival(&it));
+    let beaten = beaten.filter(|it| chain.contest(it) == Contest::Loses);
+    let was_ordered = |order: Box<Signed<Order>>| {
+        let records = beaten.as_ref().unwrap_or(chain).records();
+        let last = records.iter().position(|it| it.digest() == order.value.previous)?;
+        let then = Chain::restore(chain.group(), &records[..=last]).ok()?;
+        Some(order.value == then.order(server) && order.claim(then.provisions().owner_key).holds())
+    };
+    beaten.as_ref().is_some_and(|it| it.has_had_standby(server) || has_governed(it, server))
+        || order.and_then(was_ordered) == Some(true)
 }
 
 impl LocalTenure {
@@ -241,7 +257,7 @@ impl LocalTenure {
     /// The successor's end.
     pub(crate) async fn purged_in(
         &self,
-        (caller, branch): (PublicKey, Option<ChainPart>),
+        (caller, credentials): (PublicKey, Credentials),
         heads: Vec<Head>,
         period: RangeInclusive<Time>,
     ) -> Answer<PeerFrame> {
@@ -259,7 +275,7 @@ impl LocalTenure {
             && keepers.iter().all(|it| it.hint.server != caller || it.is_abandoned())
         {
             let chain = chain.clone();
-            let has_held = move || branch.is_some_and(|it| has_held_on(&chain, &it, caller));
+            let has_held = move || has_held(&chain, credentials, caller);
             if !self.replica().host.threads.read(has_held).await {
                 return Ok(PeerFrame::No);
             }

@@ -11,9 +11,12 @@ use std::time::Duration;
 use futures::future::join_all;
 use guildhall_flow::{CALL_LIMIT, backoff};
 use guildhall_host::Lane;
-use guildhall_machine::{Command, Known, Outcome, Phase, SourceStep, TenureId};
+use guildhall_machine::{
+    Command, Known, Outcome, Phase, SourceStep, TargetStep, TenureId, TenureState,
+};
 use guildhall_protocol::{Chain, Contest, GroupId, Hint};
 use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
+use guildhall_tenure::fate::{Course, Facts, Fate, Question, Stage};
 use tokio::time::sleep;
 
 use super::later_purges::Common;
@@ -26,51 +29,87 @@ use crate::{Authority, LocalTenure};
 /// The longest wait between two looks.
 const LOOK_PAUSE_MAX: Duration = Duration::from_secs(10);
 
-/// Runs on the leader, and erases a stopped tenure when it can.
+/// Runs on the leader, and carries out the [fate](guildhall_tenure::fate) of a stopped tenure.
 pub async fn await_successor(local: LocalTenure, attempt: u64) {
-    let (mut common, mut is_kept) = (None::<Common>, false);
+    let mut comparison = Comparison::default();
     for looks in 1.. {
         local.authority.outrank_earlier_reopening(local.id.group).await;
         sleep(backoff(looks, LOOK_PAUSE_MAX, local.replica().host.random.below(u64::MAX))).await;
-        super::fate::drop_if_abandoned(&local).await;
-        let tenure = local.glance().map(|cut| cut.group.tenure.clone());
-        let Some((tenure, known)) = tenure.zip(local.later_chain()) else { continue };
-        common.take_if(|it| it.record != known.chain.current().record);
-        if !is_kept && local.is_safe_further_on().await {
-            let has_loss = known.chain.current().loss != tenure.chain.current().loss;
-            let is_spare = match &common {
-                // A copy that never began has signed nothing.
-                _ if tenure.is_copy() => Some(true),
-                None if tenure.is_former_standbys() || has_loss => None,
-                None => local.is_continued_by(&known).await.filter(|is_continued| *is_continued),
-                Some(common) if tenure.is_former_standbys() => {
-                    common.has_members_commits(&local).await
+        let Some(tenure) = local.glance().map(|cut| cut.group.tenure.clone()) else { continue };
+        let (Some(stage), later) = (tenure.stage(), local.later_chain()) else { continue };
+        let course = later.as_ref().map_or(Course::Stays, |it| tenure.course_past(&it.chain));
+        let mut facts = Facts::new(stage, course);
+        while let Fate::Ask(question) = facts.fate() {
+            let answer = match (question, &later) {
+                (Question::IsAbandoned, _) => super::fate::is_abandoned(&local, &tenure).await,
+                (Question::IsSafe, _) => !comparison.has_more && local.is_safe_further_on().await,
+                (Question::IsCovered, Some(known)) => {
+                    comparison.is_covered(&local, &tenure, known).await == Some(true)
                 }
-                Some(common) if common.is_all_of(&local) => Some(true),
-                Some(_) => local.is_continued_by(&known).await,
+                (Question::IsCovered, None) => false,
             };
-            // Such texts may yet be purged, so the copy is not kept for good.
-            let is_spare = match &common {
-                Some(common) if is_spare == Some(true) && !tenure.is_copy() => {
-                    common.has_more_texts(&local, &known).await.filter(|has| !has).and(is_spare)
-                }
-                _ => is_spare,
-            };
-            if is_spare == Some(true) {
-                let erase = Command::Source { tenure: local.id, attempt, step: SourceStep::Erase };
-                let _ = local.shard().propose(&erase).await;
+            facts = facts.answered(question, answer);
+        }
+        let command = match (facts.fate(), later) {
+            // The log knows whether to erase or to shelve it.
+            (Fate::Erase | Fate::Shelve, _) if stage == Stage::Held => {
+                let (attempt, step) = (tenure.arrival, TargetStep::Discard { even_ready: true });
+                Command::Target { tenure: local.id, attempt, step }
+            }
+            (Fate::Erase, _) => {
+                Command::Source { tenure: local.id, attempt, step: SourceStep::Erase }
+            }
+            (_, Some(known)) => {
+                comparison.follow_purges(&local, &known).await;
                 continue;
             }
-            is_kept = is_spare.is_some();
-            if is_kept {
-                tracing::error!(group = %local.id.group, "keeping a stopped group: it may have commits that its present authority lacks");
-            }
+            (_, None) => continue,
+        };
+        let _ = local.shard().propose(&command).await;
+    }
+}
+
+/// What is known of how a stopped copy differs from the group.
+#[derive(Default)]
+struct Comparison {
+    common: Option<Common>,
+    /// It has a commit of its own, so it stays for good.
+    has_more: bool,
+}
+
+impl Comparison {
+    /// `None` until the successor has said enough.
+    async fn is_covered(
+        &mut self,
+        local: &LocalTenure,
+        tenure: &TenureState,
+        known: &Known,
+    ) -> Option<bool> {
+        let common = self.common.as_ref().filter(|it| it.record == known.chain.current().record);
+        let Some(common) = common else {
+            // Across handoffs the successor names no circle, and no text can be missing.
+            let is_handed_on = tenure.course_past(&known.chain) == Course::Moved;
+            (is_handed_on && !tenure.is_former_standbys()).then_some(())?;
+            return local.is_continued_by(known).await;
+        };
+        let has_commits = match tenure.is_former_standbys() {
+            true => common.has_members_commits(local).await?,
+            false => common.is_all_of(local) || local.is_continued_by(known).await?,
+        };
+        if !has_commits {
+            tracing::error!(group = %local.id.group, "keeping a stopped group: it may have commits that its present authority lacks");
+            self.has_more = true;
         }
-        if common.is_none() {
-            common = Common::find(&local, &known).await;
+        // Such texts may yet be purged, so they are looked for again.
+        Some(has_commits && !common.has_more_texts(local, known).await?)
+    }
+
+    async fn follow_purges(&mut self, local: &LocalTenure, known: &Known) {
+        if self.common.as_ref().is_none_or(|it| it.record != known.chain.current().record) {
+            self.common = Common::find(local, known).await;
         }
-        if let Some(common) = &mut common {
-            common.follow_purges(&local, &known).await;
+        if let Some(common) = &mut self.common {
+            common.follow_purges(local, known).await;
         }
     }
 }
@@ -156,13 +195,15 @@ impl LocalTenure {
         }))
     }
 
-    /// Whether the group may have gone on from this released tenure by anything but handoffs.
-    pub(super) fn is_followed_by_loss(&self) -> bool {
-        let released = self.glance().map(|cut| cut.group.tenure.chain.current().record);
-        let known = self.replica().known(self.id.group);
-        known.zip(released).is_some_and(|(known, record)| {
-            !known.chain.continues(record) || !known.rivals.is_empty()
-        })
+    /// That of this released tenure, once its target has the group safe.
+    pub(super) fn fate_once_safe(&self) -> Fate {
+        let (own, known) = (self.glance(), self.replica().known(self.id.group));
+        let course =
+            own.zip(known).map_or(Course::Moved, |(own, known)| match known.rivals.len() {
+                0 => own.group.tenure.course_past(&known.chain),
+                _ => Course::Lost,
+            });
+        Facts::new(Stage::Released, course).answered(Question::IsSafe, true).fate()
     }
 
     /// Whether a later tenure, the chain's last, is in this log or on all three replicas of its server.
@@ -175,13 +216,9 @@ impl LocalTenure {
             });
         }
         let Some(hint) = known.hint() else { return false };
-        self.is_settled_at(hint, tenure).await && self.ends_at(hint, tenure).await
-    }
-
-    /// Whether the server at `hint` has had `tenure` on all its replicas.
-    pub(super) async fn is_settled_at(&self, hint: &Hint, tenure: TenureId) -> bool {
-        let (peer, request) = (Peer::new(self.replica(), hint), PeerRequest::Settled { tenure });
+        let (peer, request) = (Peer::new(replica, hint), PeerRequest::Settled { tenure });
         matches!(peer.ask(&request, Lane::History, CALL_LIMIT).await, Some(PeerFrame::Yes))
+            && self.ends_at(hint, tenure).await
     }
 
     /// Whether the chain ends at `tenure` for its server, at `hint`, too. A server also calls a tenure
@@ -206,7 +243,12 @@ impl LocalTenure {
         let own = self.glance()?.group.tenure.clone();
         self.replica().known(self.id.group).filter(|known| match own.chain.contest(&known.chain) {
             Contest::Known | Contest::Longer => {
-                (known.tenure() > self.id || own.is_former_standbys())
+                // Another server may have the number that a copy was to take.
+                let last = known.chain.current();
+                let is_taken = own.is_copy()
+                    && last.number == self.id.number
+                    && last.server != self.replica().config.key.public();
+                (known.tenure() > self.id || own.is_former_standbys() || is_taken)
                     && known.chain.has(own.chain.last())
             }
             Contest::Wins => true,

@@ -78,6 +78,7 @@ pub fn save(
         (&view.ticks, &view.lineage, view.vaults.closures),
     );
     table::save(saver.output(), ROOT.space, &root, last, |old| root_changes(old, view));
+    super::witnesses::save(saver.output(), last.map(|last| &last.witnesses), &view.witnesses);
     deposits::save(saver.output(), last.map(|last| &last.deposits), &view.deposits);
     orders::save(saver.output(), last.map(|last| &last.orders), &view.orders);
 

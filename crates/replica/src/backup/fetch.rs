@@ -7,7 +7,7 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use guildhall_copy::{CopyError, Found, Source, Wanted};
 use guildhall_host::{Host, Lane};
-use guildhall_machine::{TenureId, Update};
+use guildhall_machine::{Seen, TenureId, Update};
 use guildhall_protocol::{Frame, Problem, StreamId, decode};
 use parking_lot::Mutex;
 
@@ -42,10 +42,10 @@ impl OpenCut {
     pub async fn ask(
         (host, config): (&Host, &Arc<Config>),
         (replica, log): (usize, u8),
-        since: Option<u64>,
+        (since, seen): (Option<u64>, Seen),
         progress: &Arc<Progress>,
     ) -> Result<(Self, Update), String> {
-        let request = ReplicaRequest::Cut { log, logs: config.logs, since };
+        let request = ReplicaRequest::Cut { log, logs: config.logs, since, seen };
         let mut response = hear_replica(host, config, (replica, Lane::History), &request);
         let PeerFrame::Cut(cut) = next(&mut response).await? else {
             return Err("it did not send a cut".into());

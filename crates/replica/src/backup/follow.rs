@@ -34,6 +34,8 @@ pub struct Follower {
     host: Host,
     config: Arc<Config>,
     log: u8,
+    /// See [`Label::row`].
+    row: guildhall_machine::Process,
     /// Those to try, the present one first.
     replicas: Vec<usize>,
     /// Its view and label are those of the last round, published or not.
@@ -85,6 +87,7 @@ impl Follower {
             host: host.clone(),
             config: config.clone(),
             log,
+            row: part.label.as_ref().and_then(|it| it.row).unwrap_or_else(|| host.random.bytes()),
             replicas: only.map_or_else(|| all.collect(), |replica| vec![replica]),
             part,
             last: None,
@@ -130,6 +133,7 @@ impl Follower {
         let (log, last) = (self.log, self.last.take());
         let unreachable = |reason| BackupError::Unreachable { log, reason };
         let since = last.as_ref().map(|last| last.source.cut.id);
+        let since = (since, self.part.view.lineage.seen_by(self.row));
         let asked =
             OpenCut::ask((&self.host, &self.config), (self.replicas[0], log), since, progress);
         let (source, update) = asked.await.map_err(unreachable)?;
@@ -246,6 +250,7 @@ impl Follower {
             time: cut.time.clone(),
             holes,
             to_erase,
+            row: Some(self.row),
             is_single: false,
         };
         // The copier keeps no list of what it has purged in the blocks that it stored by itself.

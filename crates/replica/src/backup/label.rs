@@ -25,6 +25,9 @@ pub struct Label {
     /// The spaces whose replaced values hold purged text or a spent key, or `None` if any may. They are
     /// erased after this checkpoint is published, and by the next run in case this one stopped first.
     pub to_erase: Option<BTreeSet<Space>>,
+    /// The backup's own row in its log's [lineage](guildhall_machine::Lineage). Earlier versions had none.
+    #[serde(skip)]
+    pub row: Option<guildhall_machine::Process>,
     /// It is of the first version, which kept nothing twice.
     #[serde(skip)]
     pub is_single: bool,
@@ -32,18 +35,24 @@ pub struct Label {
 
 impl Label {
     /// No mark of a log begins with this.
-    const VERSION: u8 = 0x82;
+    const VERSION: u8 = 0x83;
+    /// That of 0.6.0.
+    const SECOND_VERSION: u8 = 0x82;
     /// That of 0.5.0. See [`saved_time`].
     const FIRST_VERSION: u8 = 0x81;
 
     pub fn encode(&self) -> Vec<u8> {
-        encode(&(Self::VERSION, self))
+        encode(&(Self::VERSION, self, self.row))
     }
 
     pub fn decode(mark: &[u8], path: &Path) -> Result<Self, BackupError> {
         let damaged = || BackupError::Damaged { path: path.into(), damage: "no label".into() };
         match mark.split_first() {
-            Some((&Self::VERSION, label)) => decode(label).map_err(|_| damaged()),
+            Some((&Self::VERSION, label)) => {
+                let (label, row) = decode(label).map_err(|_| damaged())?;
+                Ok(Self { row, ..label })
+            }
+            Some((&Self::SECOND_VERSION, label)) => decode(label).map_err(|_| damaged()),
             Some((&Self::FIRST_VERSION, label)) => {
                 let (server, log, history, name, time, misdated, holes, to_erase) =
                     decode(label).map_err(|_| damaged())?;
@@ -55,6 +64,7 @@ impl Label {
                     time: saved_time(time, misdated),
                     holes,
                     to_erase,
+                    row: None,
                     is_single: true,
                 })
             }

@@ -2,11 +2,13 @@
 //! join waits for it, and only a caller who has proved the server's own key gets this far.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use guildhall_machine::{Update, View};
+use guildhall_machine::{Command, Seen, Update, View};
 use guildhall_protocol::{Problem, encode};
+use tokio::time::timeout;
 
 use crate::cuts::Cut;
 use crate::peer::PeerFrame;
@@ -14,11 +16,22 @@ use crate::{Answer, Replica, bad_request};
 
 /// The part of an update that goes in one frame.
 const FRAME_BYTES: usize = 1 << 20;
+const MARK_WAIT: Duration = Duration::from_secs(1);
 
 /// A new cut of log number `log` of `logs`. It is whole unless the cut `since` is still open here.
-pub async fn answer_cut(replica: &Replica, (log, logs): (u8, u8), since: Option<u64>) -> Answer {
+pub async fn answer_cut(
+    replica: &Replica,
+    (log, logs): (u8, u8),
+    since: Option<u64>,
+    seen: Seen,
+) -> Answer {
     let shard = replica.shards.get(usize::from(log)).filter(|_| logs == replica.config.logs);
     let shard = shard.ok_or_else(|| bad_request("the server runs another number of logs"))?;
+    // A server whose disks take no write needs its backup most of all.
+    if shard.confirmed_view().await?.lineage.is_due(seen) {
+        let _ =
+            timeout(MARK_WAIT, shard.log.propose(Command::Tick.encode_from(Some(seen.name)))).await;
+    }
     let (state, asked) = (shard.state.clone(), shard.log.now());
     // A copy of its own, so that nothing else keeps the cut open.
     let view = Arc::new(View::clone(&*shard.confirmed_view().await?));

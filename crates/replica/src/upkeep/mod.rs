@@ -122,6 +122,7 @@ pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answe
         | ReplicaRequest::Checked { .. }
         | ReplicaRequest::Cut { .. }
         | ReplicaRequest::Vouch { .. }
+        | ReplicaRequest::HasStarted
         | ReplicaRequest::HasInquired { .. } => return Ok(PeerFrame::No),
         ReplicaRequest::FirstParts(stretches) => {
             let state = &replica.shard(stretches.first().ok_or(PeerFrame::No)?.0.group).state;

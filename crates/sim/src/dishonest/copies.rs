@@ -67,7 +67,7 @@ pub fn group(request: &PeerRequest) -> Option<GroupId> {
             Some(order.value.group)
         }
         PeerRequest::Consent { amendment, .. } => Some(amendment.value.group),
-        PeerRequest::Addresses { .. } => None,
+        PeerRequest::Addresses { .. } | PeerRequest::Runs { .. } => None,
         PeerRequest::Follow { group, .. }
         | PeerRequest::Certificates { group, .. }
         | PeerRequest::HasMore { group, .. }

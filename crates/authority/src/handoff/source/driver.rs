@@ -7,6 +7,7 @@ use guildhall_flow::{RETRY_MAX, backoff};
 use guildhall_machine::{Attempt, Command, Group, Misdated, NextStep, Outcome, Phase, SourceStep};
 use guildhall_protocol::{Card, Claim, HandoffOutcome, Hash, Record, Signed, Succession};
 use guildhall_replica::peer::{PeerFrame, PeerRequest, ReplicaRequest, all_replicas_say};
+use guildhall_tenure::fate::Fate;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -369,7 +370,7 @@ impl Driver {
                 tracing::info!(group = %self.local.id.group, "handed off");
                 SourceStep::Activated
             }
-            Step::Erase if self.local.is_followed_by_loss() => SourceStep::StandDown,
+            Step::Erase if self.local.fate_once_safe() == Fate::Shelve => SourceStep::StandDown,
             Step::Erase => SourceStep::Erase,
         };
         let command =

@@ -413,6 +413,33 @@ fn no_renewal_or_handoff_hides_a_rollback_from_a_backup() {
     }));
 }
 
+/// Replicas that always draw the same names stand for processes that go back with their disks.
+#[test]
+fn no_process_that_goes_back_with_its_disks_hides_that_from_a_backup() {
+    run(async {
+        let world = guildhall_testhost::World::new(1);
+        let predictable = Site::new(&world, config("first", 3), true).await;
+        let scene = Scene::on(world, predictable, Policy::Full).await;
+        let (site, keeper) = (&scene.first, Keeper::new(&scene.world, "kept", &scene.first));
+        keeper.back_up().await.unwrap();
+        let early = site.back_up();
+        scene.repeat(scene.circle(&[]).await, "ONLY HERE", 3).await;
+        keeper.back_up().await.unwrap();
+        site.restore(&early).await;
+        for _ in 0..3 {
+            for replica in site.replicas() {
+                let owner = scene.through(site, replica);
+                for _ in 0..10 {
+                    owner.send_text(scene.stream, "catching up").await.unwrap();
+                }
+            }
+            sleep(seconds(30)).await;
+            assert!(matches!(keeper.back_up().await, Err(BackupError::Parted { .. })));
+        }
+        assert_ne!(keeper.find(b"ONLY HERE"), []);
+    });
+}
+
 async fn restart(scene: &Scene, times: usize) {
     for _ in 0..times {
         scene.first.crash_all();
@@ -472,7 +499,8 @@ fn erased_circles_restarts_renewals_and_a_handoff_there_and_back_continue_a_back
 fn only_the_servers_own_key_is_given_a_cut() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
-        let request = ReplicaRequest::Cut { log: 0, logs: 1, since: None };
+        let seen = guildhall_machine::Lineage::default().seen_by([0; 8]);
+        let request = ReplicaRequest::Cut { log: 0, logs: 1, since: None, seen };
         let body = encode_versioned(&request);
         let wire = scene.wire(Some(key_of("stranger").public()));
         for route in [Route::Client, Route::Server, Route::Trunk] {

@@ -163,3 +163,32 @@ fn a_restored_target_drops_its_promised_copy_once_the_group_has_gone_to_a_third_
         assert!(!holds(&target, "REGRETTED") && target.status(0).is_well());
     });
 }
+
+#[test]
+fn a_promised_copy_that_a_loss_passes_over_stays_only_if_it_has_more() {
+    for has_more in [false, true] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let regretted = scene.say("REGRETTED").await;
+            scene.say("IN BOTH").await;
+            let keeper = Keeper::new(&scene.world, "kept", &scene.first);
+            keeper.back_up().await.unwrap();
+            if has_more {
+                scene.say("AFTER THE BACKUP").await;
+            }
+            let (target, wait, _) = promise_and_part(&scene).await;
+            wait.abort();
+            keeper.restore(&scene.first, &[0]).await;
+            scene.first.server(0).reopen(true).await.unwrap();
+            scene.owner.retract(scene.stream, regretted).await.unwrap();
+            scene.world.heal();
+            sleep(seconds(120)).await;
+            assert!(!holds(&target, "REGRETTED"));
+            assert_eq!(holds(&target, "IN BOTH"), has_more);
+            assert_eq!(holds(&target, "AFTER THE BACKUP"), has_more);
+            assert_eq!(target.status(0).superseded_groups.len(), usize::from(has_more));
+            scene.owner.hand_off(&target.hint()).await.unwrap();
+            scene.audit().await;
+        });
+    }
+}

@@ -266,6 +266,7 @@ fn no_refusal_shows_a_former_server_how_a_circle_has_grown() {
                 heads: vec![head; 256],
                 period: 0..=Time::MAX,
                 branch: None,
+                order: None,
             };
             let wire = scene.wire(Some(scene.first.key()));
             let answer = wire.raw((&it.standby, 0), Route::Server, request.to_bytes()).await;

@@ -32,6 +32,7 @@ mod retractions;
 pub mod returning_standbys;
 pub mod rollbacks;
 pub mod rot;
+mod runs;
 pub mod sick_disks;
 mod standby_clocks;
 pub mod standbys;

@@ -1,0 +1,222 @@
+//! Records this server's [runs](guildhall_tenure::runs) with its named witness, and other servers' here.
+//!
+//! A run is recorded by its last [tick](guildhall_machine::Ticks). Each replica records a run of its own
+//! before it serves, unless a fellow has run on. The first log's leader then does so every 10 s.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
+
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use guildhall_flow::{RETRY_MAX, SWEEP_PERIOD, UPKEEP_PERIOD, WAIT_LIMIT};
+use guildhall_host::Lane;
+use guildhall_machine::{Command, Group, Outcome, Witnesses};
+use guildhall_protocol::limits::WITNESSED_RUNS_MAX;
+use guildhall_protocol::{Hint, Problem, PublicKey, Signed, Tick};
+use guildhall_replica::peer::{PeerFrame, PeerRequest, ReplicaRequest, ask_replica};
+use guildhall_replica::{Answer, Load, bad_request};
+use guildhall_tenure::runs::{Event, Recording, Step};
+use tokio::time::{sleep, timeout};
+
+use crate::Authority;
+use crate::peers::Peer;
+use crate::rollback::{WITNESS_WAIT, hold_if_lost, mark_earlier_hold, signed_tick};
+
+/// Ends the wait of this replica's start.
+pub async fn record_start(authority: Arc<Authority>) {
+    let (replica, start) = (&authority.replica, &authority.start);
+    join_all(replica.shards.iter().map(|shard| shard.until_confirmed())).await;
+    // A server with no group has nothing to sign twice.
+    let has_groups = replica.shards.iter().any(|shard| !shard.view().groups.is_empty());
+    if !has_groups || !authority.has_run_witnesses() {
+        start.is_recorded.send_replace(true);
+        return;
+    }
+    let run = replica.host.random.below(u64::MAX);
+    let record = async {
+        while authority.record(run).await.is_none() {
+            sleep(UPKEEP_PERIOD).await;
+        }
+    };
+    let has_run_on = async |fellow| {
+        let ask =
+            || ask_replica(&replica.host, &replica.config, fellow, &ReplicaRequest::HasStarted);
+        while !matches!(ask().await, Some(PeerFrame::Yes)) {
+            sleep(RETRY_MAX).await;
+        }
+    };
+    let mut fellows = FuturesUnordered::from_iter(replica.config.peers().map(has_run_on));
+    let mut waived = start.is_recorded.subscribe();
+    tokio::select! {
+        biased;
+        () = record => {}
+        Some(()) = fellows.next() => {}
+        _ = waived.wait_for(|it| *it) => {}
+    }
+    start.is_recorded.send_replace(true);
+}
+
+/// Commits and records the ticks of a new `run`, for as long as the server serves a group and has a witness,
+/// or is a standby. A copy of it that is held, and has not been fed since, signs none, or the server itself
+/// would take them for its own.
+pub async fn keep_ticking(authority: &Authority, run: &OnceLock<u64>) {
+    let replica = &authority.replica;
+    let own = replica.config.key.public();
+    let is_witnessed = |group: &Group| {
+        let has_other = authority.has_run_witnesses() || group.tenure.standby().is_some();
+        group.tenure.governs() && (has_other || group.homes.largest().any(|home| home != own))
+            || group.tenure.following.as_ref().is_some_and(|it| !it.went_back)
+    };
+    while mark_earlier_hold(replica).await.is_err() {
+        sleep(RETRY_MAX).await;
+    }
+    loop {
+        if replica.shards.iter().any(|it| it.view().groups.values().any(|it| is_witnessed(it))) {
+            let run = *run.get_or_init(|| replica.host.random.below(u64::MAX));
+            let last = || replica.shards[0].view().ticks.last(own, run);
+            let before = last();
+            authority.record(run).await;
+            // Homes keep ticks too, so a silent witness stops none.
+            if last() == before {
+                let _ = replica.shards[0].propose(&Command::Ticked { run }).await;
+            }
+        }
+        sleep(SWEEP_PERIOD).await;
+    }
+}
+
+impl Authority {
+    /// Those that the log lists, and the one that the operator names, who knows its addresses best.
+    fn run_witnesses(&self) -> (Witnesses, Option<Hint>) {
+        let own = self.replica.config.key.public();
+        let named = self.replica.policy().witness.clone().filter(|it| it.server != own);
+        (self.replica.shards[0].view().witnesses.clone(), named)
+    }
+
+    /// Whether this server's runs are recorded, so that a start depends on no home.
+    pub(crate) fn has_named_witness(&self) -> bool {
+        self.run_witnesses().1.is_some()
+    }
+
+    /// The same, counting one that it has ceased to name and that must still hear of that.
+    pub(crate) fn has_run_witnesses(&self) -> bool {
+        self.has_named_witness() || !self.replica.shards[0].view().witnesses.is_empty()
+    }
+
+    /// Commits a tick of `run`, and has the witnesses store it. `None` if one has not, or the log failed.
+    pub(crate) async fn record(&self, run: u64) -> Option<()> {
+        let (first, (mut listed, named)) = (&self.replica.shards[0], self.run_witnesses());
+        let keys = BTreeSet::from_iter(listed.keys().copied());
+        let mut recording = Recording::new(&keys, named.as_ref().map(|it| it.server));
+        let mut hints = listed.clone();
+        hints.extend(named.map(|it| (it.server, it)));
+        while let Some(step) = recording.poll() {
+            match step {
+                Step::Ask(witness) => self.exchange(&hints[witness], None).await?,
+                Step::Record(witness) => {
+                    self.exchange(&hints[witness], Some(signed_tick(&self.replica, run)?)).await?;
+                }
+                Step::Begin => drop(first.propose(&Command::Ticked { run }).await.ok()?),
+                Step::List(keys) => {
+                    let new = Witnesses::from_iter(keys.iter().map(|it| (*it, hints[it].clone())));
+                    self.list_witnesses(std::mem::replace(&mut listed, new.clone()), new).await?;
+                }
+            }
+            // Until it serves a group again, a held server may be a mere copy.
+            recording.handle(if first.view().ticks.is_held() { Event::Held } else { Event::Done });
+        }
+        Some(())
+    }
+
+    async fn list_witnesses(&self, old: Witnesses, new: Witnesses) -> Option<()> {
+        let outcome = self.replica.shards[0].propose(&Command::ListWitnesses { old, new }).await;
+        matches!(outcome, Ok(Outcome::Done)).then_some(())
+    }
+
+    /// Has `witness` store `tick`, and holds all groups if it has one that the log has lost.
+    async fn exchange(&self, witness: &Hint, tick: Option<Signed<Tick>>) -> Option<()> {
+        let time = tick.as_ref().map(|it| it.value.time);
+        let kept = self.recorded_ticks(witness, tick).await;
+        // It keeps only the latest runs, and fellows that start together draw one each.
+        let kept = kept.filter(|kept| kept.iter().map(|it| it.value.time).max() >= time);
+        *self.start.silent.lock() = kept.is_none().then(|| witness.clone());
+        hold_if_lost(&self.replica, kept?).await
+    }
+
+    /// What `witness` has of this server's runs, once it has stored `tick`. Their signatures are unchecked.
+    pub(crate) async fn recorded_ticks(
+        &self,
+        witness: &Hint,
+        tick: Option<Signed<Tick>>,
+    ) -> Option<Vec<Signed<Tick>>> {
+        let (peer, request) = (Peer::new(&self.replica, witness), PeerRequest::Runs { tick });
+        match peer.ask(&request, Lane::Live, WAIT_LIMIT).await? {
+            PeerFrame::Runs(ticks) if ticks.len() <= WITNESSED_RUNS_MAX => Some(ticks),
+            _ => None,
+        }
+    }
+
+    /// The witness's end. It answers during its own start, or two that name each other would never serve.
+    pub(crate) async fn keep_run(
+        &self,
+        caller: PublicKey,
+        tick: Option<Signed<Tick>>,
+    ) -> Answer<PeerFrame> {
+        let (first, _ticket) =
+            (&self.replica.shards[0], self.replica.admission.admit(vec![Load::Errands])?);
+        match tick {
+            Some(tick) if tick.value.server != caller || !tick.claim(caller).holds() => {
+                return Err(bad_request("not the caller's tick"));
+            }
+            Some(tick) if first.view().ticks.witnessed.has_room_for(&caller) => {
+                first.propose(&Command::Witnessed(vec![tick])).await?;
+            }
+            Some(_) => return Err(Problem::Full.into()),
+            None => first.log.confirm().await?,
+        }
+        Ok(PeerFrame::Runs(first.view().ticks.witnessed.of(&caller).to_vec()))
+    }
+
+    pub(crate) fn has_started(&self) -> bool {
+        *self.start.is_recorded.borrow()
+    }
+
+    /// Ends the request unless this replica's start is recorded, or soon is.
+    pub(crate) async fn check_recorded(&self) -> Answer<()> {
+        if self.has_started() || !self.has_run_witnesses() {
+            return Ok(());
+        }
+        let mut recorded = self.start.is_recorded.subscribe();
+        let wait = timeout(WITNESS_WAIT, recorded.wait_for(|it| *it)).await;
+        wait.map(drop).map_err(|_| Problem::Unavailable.into())
+    }
+
+    /// The witness without whose answer this replica serves no group.
+    pub fn awaited_witness(&self) -> Option<Hint> {
+        self.start.silent.lock().clone().filter(|_| !self.has_started())
+    }
+
+    /// Takes the operator's word that no disk has gone back, as far as a silent witness could show.
+    /// A former one is never waited for again.
+    pub(crate) async fn give_up_witnesses(&self) -> Result<(), Problem> {
+        let (listed, named) = self.run_witnesses();
+        let mut new = listed.clone();
+        for hint in
+            listed.values().filter(|it| named.as_ref().is_none_or(|n| n.server != it.server))
+        {
+            if self.exchange(hint, None).await.is_none() {
+                new.remove(&hint.server);
+            }
+        }
+        if let Some(named) = &named {
+            // If it answers, it is heeded.
+            let _ = timeout(WITNESS_WAIT, self.exchange(named, None)).await;
+        }
+        if new != listed {
+            self.list_witnesses(listed, new).await.ok_or(Problem::Unavailable)?;
+        }
+        self.start.is_recorded.send_replace(true);
+        Ok(())
+    }
+}
