@@ -23,7 +23,7 @@ use crate::witnesses::has_governed;
 
 /// Streams in one question.
 const HEADS_MAX: usize = 256;
-/// Group-wide commits that one answer searches. Past that it is `No`, and the asker takes a shorter
+/// Commits of a public stream that one answer searches. Past that it is `No`, and the asker takes a shorter
 /// period. No circle counts, or the refusal would measure it.
 const SEARCHED_MAX: u64 = 1 << 17;
 const PERIOD_S_MAX: Time = 1 << 20;
@@ -286,7 +286,7 @@ impl LocalTenure {
             let mut lacking = Vec::new();
             for (head, answer) in heads.iter().zip(&mut ranges) {
                 let stream = group.streams.get(&head.stream);
-                let Some(stream) = stream.filter(|it| has_loss || it.tip().is_group_wide()) else {
+                let Some(stream) = stream.filter(|it| has_loss || !it.tip().is_circle()) else {
                     continue;
                 };
                 let reader = Reader::new(stream, archive, reach);
@@ -303,7 +303,7 @@ impl LocalTenure {
                     true => reader.dated_in(head.position + 1, &period)?,
                     false => 0..0,
                 };
-                if stream.tip().is_group_wide() && commits.end - commits.start > SEARCHED_MAX {
+                if !stream.tip().is_circle() && commits.end - commits.start > SEARCHED_MAX {
                     return Ok(PeerFrame::No);
                 }
                 let purged = answer.insert(reader.purged_by(commits, head.position + 1)?);

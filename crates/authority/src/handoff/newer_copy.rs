@@ -20,7 +20,8 @@ use crate::peers::Peer;
 type Lacking = Vec<(StreamId, Vec<Positions>)>;
 
 fn streams_of<'a>(copy: &'a Group, owner: &PublicKey) -> impl Iterator<Item = StreamId> + use<'a> {
-    copy.circles_of(owner).iter().copied().chain([copy.id().group.stream()])
+    let public = copy.streams.iter().filter(|(_, it)| !it.tip().is_circle()).map(|(id, _)| id);
+    copy.circles_of(owner).iter().chain(public).copied()
 }
 
 impl Authority {
