@@ -1,6 +1,8 @@
 # K1426: a lost unban is dropped
 
-**Open.** Found by the tester of the clients, a model.
+**Closed** by [telling of losses](../decisions/after-a-loss-tell.md). A refused repeat stays listed. The test is in `saved/lost_erasures.rs`. What follows is the state before that.
+
+Found by the tester of the clients, a model.
 
 A loss takes a moderator's ban and the owner's unban. If the owner once banned that user and repeats first, the unban is dropped, and the repeated ban stays. This breaks D3.
 

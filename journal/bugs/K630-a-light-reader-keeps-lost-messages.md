@@ -1,5 +1,7 @@
 # K630: a light reader that crashed keeps lost messages
 
+**Closed** by [telling of losses](../decisions/after-a-loss-tell.md). Every loss is told, so the event for a loss of nothing is now the rule. What follows is the state before that.
+
 **Closed.** A cursor is only the least that an app has seen. So `Lost` now names each whole hole beyond the cursor, from the first lost position to the loss slot, whatever was delivered (`Numbering::lost_since`, with vectors).
 That also covers what `Newest` has shown, and a circle whose cursor was never saved. Delivering the loss slot to light readers would have needed a change of skips, and a second rule in every app.
 An app may also drop what `Lost` names, crash, and meet a later backup that brings those commits back. So a group with a store is saved before `Lost` is handed over, and then knows to deliver them again.

@@ -1,5 +1,7 @@
 # K760: a message goes ahead of a lost ban
 
+**Closed** by [telling of losses](../decisions/after-a-loss-tell.md). A lost ban is no longer repeated unasked. Later writes fail until it is repeated or dismissed. What follows is the state before that.
+
 **Found** by the tester of the stated limits, a model, with the case `limits/10`. After a restore the owner's client sent her message, and only then warned that her ban was lost. The banned user read it.
 
 **Cause.** Only `lost --repeat` repeated anything.

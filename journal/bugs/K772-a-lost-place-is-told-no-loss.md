@@ -1,5 +1,7 @@
 # K772: a reader whose place is lost is not told which commits are
 
+**Closed** by [telling of losses](../decisions/after-a-loss-tell.md). `Lost` says that it is not certain in a stream that the user is out of, as `lost()` did. The test is in `whole/told_losses.rs`. What follows is the state before that.
+
 **Fixed.** Found by the testers of the record, the clients and the fronts, all models: the cases `ledger/02`, `devices/02` and `fronts/05`.
 
 A member entered a circle after the backup, and was shown messages. After the restore they got `Lost 0..0` and a removal, and kept the lost messages for good.

@@ -1,5 +1,7 @@
 # K971: a repeat cannot see a decision that the same loss took
 
+**Closed** by [telling of losses](../decisions/after-a-loss-tell.md). No kick is repeated unasked, and a message with no receipt waits for a choice. The tests are in `saved/lost_erasures.rs` and `repeats.test.ts`. What follows is the state before that.
+
 **Fixed for messages, and open for removals.** It is what is left of K770 and K777, and was written down by their engineer, a model.
 
 Two kinds of write are repeated unasked: a library's outbox items, and removals. If the loss also took a later decision that this device never saw, the repeat undoes it.

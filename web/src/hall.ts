@@ -31,6 +31,7 @@ import type { RowContext } from "./rows.js";
 import type { KeptGroup } from "./storage.js";
 import { StreamButton } from "./stream-button.js";
 import { Timeline } from "./timeline.js";
+import { lastTold, noteTold } from "./told-losses.js";
 import { Unread } from "./unread.js";
 
 const OLDER_MESSAGES = 100;
@@ -62,6 +63,8 @@ export class Hall {
   private verifiedCommits = 0;
   private isBanned = false;
   private caughtUp = false;
+  /** The number of the last loss that this tab has told of, or that was told before it. */
+  private toldLoss: number;
 
   constructor(
     private readonly kept: KeptGroup,
@@ -70,7 +73,7 @@ export class Hall {
     private readonly checks: Checks,
   ) {
     const [{ group }, me] = [kept, client.keyring.public];
-    this.group = group;
+    [this.group, this.toldLoss] = [group, lastTold(group)];
     this.people = new People(group, (user) =>
       this.notices.show(user, this.people.label(user), " has replaced their key."),
     );
@@ -93,7 +96,7 @@ export class Hall {
     };
     this.composer = new Composer(me, group.id, (stream, text) => this.send(stream, text));
     this.liveness = new Liveness(checks, () => account.register(client));
-    this.pending = new Pending(group.outbox, {
+    this.pending = new Pending(me, group, {
       stream: (id) => {
         const stream = this.streams.get(id);
         return stream && { name: this.nameOf(stream), timeline: stream.timeline };
@@ -119,6 +122,7 @@ export class Hall {
     const offers = new Offers(this.group, this.people);
     const lost = new LostCommits(this.group, () => this.kept.save());
     byId("notice").after(offers.root, lost.root);
+    this.group.outbox.onChange(() => lost.draw());
     this.liveness.watch(session);
     await this.unread.start();
     document.addEventListener("visibilitychange", () => {
@@ -131,7 +135,7 @@ export class Hall {
         this.liveness.handle(event);
         this.pending.saw("commits" in event ? event.commits : []);
         offers.handle(event);
-        if (event.kind === "Lost") lost.draw();
+        if (event.kind === "Snapshot") lost.draw();
         this.kept.name = this.streams.get(this.group.id)?.state.settings.name ?? this.kept.name;
         this.kept.saveSoon();
         await nextTask();
@@ -157,6 +161,7 @@ export class Hall {
       case "Snapshot":
         if (group.chain) checks.showChain(group.chain, group);
         checks.showSnapshot(event.snapshot);
+        this.tellLoss();
         for (const view of event.snapshot.streams) this.open(view);
         for (const id of this.streams.keys()) this.draw(id);
         for (const circle of event.snapshot.disputed)
@@ -185,14 +190,17 @@ export class Hall {
         if (words.length > 0) this.notices.show("handoff", ...words);
         break;
       }
-      case "Lost": {
-        const [copied, { lastTenure }] = [lastCopied(group.chain), this.kept];
-        // The event comes again until the cursors are saved.
-        const isTold = lastTenure && group.chain?.continues(lastTenure);
-        if (copied !== null && !isTold) this.notices.show("handoff", describeLoss(copied));
-        break;
-      }
     }
+  }
+
+  private tellLoss(): void {
+    const [copied, loss] = [lastCopied(this.group.chain), this.group.chain?.current.loss ?? 0];
+    if (loss === this.toldLoss) return;
+    this.toldLoss = loss;
+    if (copied !== null) this.notices.show("handoff", describeLoss(copied));
+    noteTold(this.group);
+    // A restored server may have had more of the user's groups.
+    this.unread.askNow();
   }
 
   private open({ state, member, numbering }: StreamView): void {

@@ -23,6 +23,8 @@ const KINDS: Partial<Record<Content["kind"], string>> = {
   Purge: "a purge",
   Kick: "a kick",
   Ban: "a ban",
+  Unban: "the lifting of a ban",
+  Revoke: "the end of an invite",
 };
 
 /** What the user wrote, in a few words. */
@@ -42,6 +44,8 @@ export function listed(contents: readonly Content[]): (Node | string)[] {
 
 export class LostCommits {
   readonly root = Object.assign(element("div", "offer"), { id: "lost", hidden: true });
+  /** What is on screen. Redrawing would take the buttons away from under a click. */
+  private drawn = "";
 
   constructor(
     private readonly group: Group,
@@ -59,7 +63,11 @@ export class LostCommits {
   draw(): void {
     // The outbox has a row for each message.
     const all = this.group.lost().filter(({ addressed }) => addressed.entry.content.kind !== "Message");
-    this.root.hidden = all.length === 0;
+    const drawn = all
+      .map(({ position, isCertain, addressed }) => `${addressed.stream} ${position} ${isCertain}`)
+      .join();
+    if (drawn === this.drawn) return;
+    [this.drawn, this.root.hidden] = [drawn, all.length === 0];
     const names = listed(all.map(({ addressed }) => addressed.entry.content));
     const again = button("link", () => once(again, () => this.each(all, (it) => this.repeat(it))), "Send again");
     const dismiss = button("link", () => this.each(all, (it) => this.group.dismiss(it)), "Dismiss");
@@ -89,6 +97,7 @@ export class LostCommits {
     try {
       for (const lost of all) await act(lost);
     } finally {
+      this.drawn = "?";
       this.draw();
       await this.keep();
       // The session ended with the user's place.

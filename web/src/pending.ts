@@ -1,9 +1,21 @@
 // The library's outbox on screen. Each item stays in view until the tail shows it or the user drops it.
 
-import { type Commit, type Content, type Hash, hash, NotMember, type Outbox, type Outgoing, Refused } from "guildhall";
-import { button, byId, element, quoted } from "./dom.js";
+import {
+  type Commit,
+  type Content,
+  type Group,
+  type Hash,
+  hash,
+  type Key,
+  NotMember,
+  type Outbox,
+  type Outgoing,
+  Refused,
+} from "guildhall";
+import { button, byId, count, element, quoted } from "./dom.js";
 import { explain, explainWait, showProblem } from "./problems.js";
 import type { Timeline } from "./timeline.js";
+import { addToOutbox } from "./unstored.js";
 
 export interface Screen {
   /** Undefined if the user is not in it. */
@@ -26,12 +38,29 @@ export class Pending {
   private readonly seen = new Set<string>();
   /** Until the first screens are in, it is not known what they show. */
   private isStarted = false;
+  private readonly outbox: Outbox;
+  /** One action for all the failed items. */
+  private readonly summary = Object.assign(element("p", "offer"), { id: "unsent", hidden: true });
 
   constructor(
-    private readonly outbox: Outbox,
+    private readonly user: Key,
+    private readonly group: Group,
     private readonly screen: Screen,
   ) {
-    outbox.onChange(() => this.draw());
+    this.outbox = group.outbox;
+    this.outbox.onChange(() => this.draw());
+    const forAll = (label: string, act: (item: Outgoing) => unknown) =>
+      button("link", () => Promise.all(this.failed().map(act)).catch(showProblem), label);
+    this.summary.append(
+      element("span", ""),
+      forAll("Send all again", ({ id, content }) => content && this.outbox.retry(id)),
+      forAll("Discard all", ({ id }) => this.outbox.discard(id)),
+    );
+    byId("outbox").before(this.summary);
+  }
+
+  private failed(): Outgoing[] {
+    return this.outbox.items().filter(({ failure, isNeedless }) => failure && !isNeedless);
   }
 
   start(): void {
@@ -40,14 +69,18 @@ export class Pending {
   }
 
   send(stream: Hash, text: string): void {
-    this.added(this.outbox.addText(crypto.randomUUID(), stream, text));
+    this.add(crypto.randomUUID(), stream, {
+      kind: "Message",
+      content_type: "text/plain",
+      body: new TextEncoder().encode(text),
+    });
   }
 
   retract({ stream, position, entry }: Commit): void {
     const subject = `retract ${stream} ${position} `;
     if (!entry || [...this.rows.keys()].some((id) => id.startsWith(subject))) return;
     const content = { kind: "Retract", position, salt_hash: hash.salt(entry.salt) } as const;
-    this.added(this.outbox.add(subject + crypto.randomUUID(), stream, content));
+    this.add(subject + crypto.randomUUID(), stream, content);
   }
 
   /** Takes the commits that have just come on screen, if any, after the screen has changed. */
@@ -59,8 +92,8 @@ export class Pending {
     this.draw();
   }
 
-  private added(stored: Promise<void>): void {
-    stored.catch(showProblem);
+  private add(id: string, stream: Hash, content: Content): void {
+    addToOutbox(this.user, this.group, { id, stream, content }).catch(showProblem);
     this.start();
     byId("outbox").lastElementChild?.scrollIntoView({ block: "nearest" });
   }
@@ -75,7 +108,13 @@ export class Pending {
       const sent = content?.kind === "Message" && this.outbox.get(id);
       if (sent) this.screen.stream(sent.stream)?.timeline.scrollToEnd();
     }
-    for (const item of listed.values()) this.drawRow(item);
+    const [failed, lost] = [this.failed().length, new Set(this.group.lost().map(({ addressed }) => addressed.stream))];
+    const changed = [...listed.values()].filter((item) => this.drawRow(item, lost.has(item.stream)));
+    this.summary.hidden = failed < 2;
+    this.summary.firstElementChild?.replaceChildren(`${count(failed, "message")} may not be in the group.`);
+    // Below a long text it would be out of view, and the text would look posted.
+    const troubled = changed.findLast(({ status }) => status === "Failed" || this.outbox.problem);
+    if (troubled) this.rows.get(troubled.id)?.shown.lastElementChild?.scrollIntoView({ block: "nearest" });
     const has = (status: Outgoing["status"]) =>
       [...listed.values()].some((item) => item.status === status && this.isReadable(item));
     this.screen.setAwaited(has("Sent") ? "tail" : has("Waiting") ? "receipt" : null);
@@ -96,11 +135,12 @@ export class Pending {
     return floor !== undefined && (position ?? floor) >= floor;
   }
 
-  private drawRow(item: Outgoing): void {
+  /** Says whether its status has changed. */
+  private drawRow(item: Outgoing, hasMetLoss: boolean): boolean {
     const row = this.rows.get(item.id) ?? this.addRow(item);
-    const [state, before, after] = this.describe(item);
+    const [state, before, after] = this.describe(item, hasMetLoss);
     // Redrawing would take the buttons away from under a click.
-    if (row.status === state + after) return;
+    if (row.status === state + after) return false;
     const act = (label: string, action: () => Promise<void>) =>
       button("link", () => action().catch(showProblem), label);
     const mayRetry = state === "held" || (state === "failed" && item.content);
@@ -110,6 +150,7 @@ export class Pending {
       status.append(act(mayRetry ? "Discard" : "Dismiss", () => this.outbox.discard(item.id)));
     [row.status, row.shown.className] = [state + after, state];
     row.shown.lastElementChild?.replaceWith(status);
+    return true;
   }
 
   private addRow({ id, stream, content }: Outgoing): Row {
@@ -126,9 +167,9 @@ export class Pending {
   }
 
   /** Its state, and the words before and after its stream's name. */
-  private describe(item: Outgoing): readonly [string, string, string] {
+  private describe(item: Outgoing, hasMetLoss: boolean): readonly [string, string, string] {
     const [{ status, failure }, { problem }] = [item, this.outbox];
-    if (failure) return ["failed", "To ", `: ${explainFailure(failure, item.content !== null)}`];
+    if (failure) return ["failed", "To ", `: ${explainFailure(failure, item.content !== null, hasMetLoss)}`];
     if (status === "Waiting")
       return problem ? ["held", "To ", `: ${explainWait(problem)}`] : ["waiting", "Sending to ", ""];
     return this.isReadable(item)
@@ -137,7 +178,9 @@ export class Pending {
   }
 }
 
-function explainFailure(failure: NonNullable<Outgoing["failure"]>, isKept: boolean): string {
+function explainFailure(failure: NonNullable<Outgoing["failure"]>, isKept: boolean, hasMetLoss: boolean): string {
+  if (failure === "Unknown" && (hasMetLoss || !isKept))
+    return "The server has lost this, as far as this page can tell.";
   if (failure === "Unknown") return "It may have been saved before you were removed.";
   if (failure === "OverQuota") return "It is longer than you may write in this group for now.";
   if (failure === "Lost" && isKept)

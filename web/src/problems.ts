@@ -1,4 +1,4 @@
-import { Declined, Forked, Full, OutcomeUnknown, type Refusal, Refused, Unreachable } from "guildhall";
+import { Declined, Forked, Full, LostRemovals, OutcomeUnknown, type Refusal, Refused, Unreachable } from "guildhall";
 import { banner, button, byId, inOrder } from "./dom.js";
 import { loadKey } from "./keyring.js";
 import { lieIn } from "./retry.js";
@@ -27,6 +27,8 @@ export function explain(error: unknown): string {
   }
   if (error instanceof OutcomeUnknown)
     return `No receipt came, so that may or may not be saved. ${explain(error.cause)}`;
+  if (error instanceof LostRemovals)
+    return "The server has lost a ban or a kick of yours, or the end of an invite. Send that again, or dismiss it, first.";
   if (error instanceof Full) {
     return "The server is full. Members can still read, leave and delete. Ask its operator for more room.";
   }

@@ -3,6 +3,8 @@
 import type { Client, Group, InviteLink, Store } from "guildhall";
 import { Table } from "./durable.js";
 import { holdsKeyOf } from "./stored-keys.js";
+import { watchLosses } from "./told-losses.js";
+import { addLeftovers } from "./unstored.js";
 
 const GROUP_PREFIX = "guildhall.group.";
 const OPEN_PREFIX = "guildhall.open.";
@@ -67,8 +69,6 @@ export class KeptGroup {
   name: string | undefined;
   open: string;
   end: End;
-  /** The record of the tenure that governed at the last visit. */
-  readonly lastTenure: string | undefined;
   private state: "ready" | "pausing" | "owed" = "ready";
   private isKept = false;
 
@@ -81,7 +81,7 @@ export class KeptGroup {
     [this.name, this.end] = [listed?.name, listed?.end ?? null];
     // A reload must show this tab's own stream, or what is typed next would go to another's readers.
     this.open = sessionStorage.getItem(OPEN_PREFIX + group.id) ?? listed?.open ?? group.id;
-    this.lastTenure = group.chain?.current.record;
+    watchLosses(group);
     const flush = () => this.state === "owed" && this.save();
     addEventListener("pagehide", flush);
     document.addEventListener("visibilitychange", flush);
@@ -99,7 +99,9 @@ export class KeptGroup {
 
   /** From now on its outbox sends, and the group takes on what other tabs store, their cursors included. */
   keep(): Group {
-    if (!this.isKept) this.group.keepIn(this.store);
+    if (this.isKept) return this.group;
+    this.group.keepIn(this.store);
+    void addLeftovers(this.user, this.group);
     this.isKept = true;
     return this.group;
   }

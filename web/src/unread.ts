@@ -1,12 +1,14 @@
 // The user's groups with what is unread in each, by the library's inbox. That holds a tail for each group, so it runs
-// only while the page is in view.
+// only while the page is in view. The groups that it leaves out are asked in turn whether they have had a loss.
 
 import type { Client, Commit, Group, Hash, Inbox } from "guildhall";
 import { badge, element, quoted } from "./dom.js";
 import { KeptGroup, loadGroups, type StoredGroup } from "./storage.js";
+import { lastTold } from "./told-losses.js";
 
 /** Other groups that are counted, and left ones that are asked, the last visited first. A connection carries only so many calls. */
 const COUNTED_MAX = 20;
+const ASKING_PAUSE_MS = 60_000;
 
 /** The group on screen, whose streams are counted one by one. */
 export interface Shown {
@@ -20,6 +22,8 @@ export class Unread {
   private readonly links = new Map<Hash, HTMLElement>();
   private groups: readonly Group[] = [];
   private inbox: Inbox | undefined;
+  /** Ends the pause before the other groups are next asked for losses. */
+  askNow = () => {};
 
   /** Fills `list` with all groups but the one that is `shown`. It takes the place of any earlier list. */
   constructor(
@@ -41,7 +45,7 @@ export class Unread {
     this.list.append(element("li", "", link, ...more));
   }
 
-  /** A loss may have taken the user's leave, and what they retracted before it. The outbox repeats the latter. */
+  /** A loss may have taken the user's leave, and what they retracted before it. The snapshot repeats the latter. */
   private async lookBack(left: StoredGroup): Promise<void> {
     const kept = await KeptGroup.open(this.client, left.id);
     if ((await kept.group.snapshot()).streams.length === 0) return;
@@ -65,7 +69,31 @@ export class Unread {
     const { signal } = this.closed;
     addEventListener("online", () => this.restart(), { signal });
     document.addEventListener("visibilitychange", () => this.restart(), { signal });
-    if (!signal.aborted) void this.restart();
+    if (signal.aborted) return;
+    void this.restart();
+    void this.keepAsking(others);
+  }
+
+  /** A snapshot repeats the user's lost retractions. One at a time, since over HTTP/1.1 each takes a connection. */
+  private async keepAsking(others: readonly Group[]): Promise<void> {
+    while (!this.closed.signal.aborted) {
+      const hastened = new Promise<void>((resolve) => {
+        this.askNow = resolve;
+      });
+      for (const group of others) {
+        if (this.closed.signal.aborted || (this.inbox && this.groups.includes(group))) continue;
+        await group.snapshot().catch(() => {});
+        this.drawLoss(group);
+      }
+      await Promise.race([hastened, new Promise((resolve) => setTimeout(resolve, ASKING_PAUSE_MS))]);
+    }
+  }
+
+  /** It stays until the user has opened the group. */
+  private drawLoss(group: Group): void {
+    const link = this.links.get(group.id);
+    if (link && !link.nextSibling && (group.chain?.current.loss ?? 0) !== lastTold(group))
+      link.after(element("small", "loss", " has gone on from a copy"));
   }
 
   markRead(commit: Commit): void {
@@ -91,7 +119,8 @@ export class Unread {
       const total = (ofGroup.get(group) ?? 0) - (ofStream.get(stream) ?? 0) + (count ?? 0);
       ofGroup.set(group, total);
       ofStream.set(stream, count ?? 0);
-      const link = this.links.get(group);
+      const [link, counted] = [this.links.get(group), this.groups.find(({ id }) => id === group)];
+      if (counted) this.drawLoss(counted);
       if (link) badge(link, total);
       else this.shown?.setUnread(stream, count ?? 0);
     }

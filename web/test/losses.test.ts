@@ -63,13 +63,19 @@ test("a loss that was declared while the page was closed is told at the next vis
   assert.deepEqual(await page.locator(".text, #notice p").allTextContents(), ["later"]);
 });
 
-test("a loss that took nothing raises no notice", async (context) => {
+test("a loss that took nothing is told too, but not to a later newcomer", async (context) => {
   const page = await member(context, "Unharmed");
   await say(page, "kept");
   await (await cluster.backUpEmber())();
   await cluster.owner("send", "Unharmed", "later");
   await sees(page, ".text", "later");
-  assert.deepEqual(await page.locator(".text, #notice p").allTextContents(), ["kept", "later"]);
+  await sees(page, "#notice", "gone on from a copy");
+  const late = await newcomer(context);
+  await join(late, cluster.web);
+  await sees(late, "#check-tail.passed");
+  await late.reload();
+  await sees(late, "#check-tail.passed");
+  assert.equal(await late.locator("#notice").textContent(), "");
 });
 
 test("the page waits out a hold, and keeps a draft through it", async (context) => {

@@ -6,7 +6,7 @@ import { FileStore, PinnedTransport } from "guildhall/node";
 
 const server = parseHint(process.argv[2]);
 const key = new SecretKey(readFileSync("bot.key", "utf8"));
-const client = new Client({ key, transport: new PinnedTransport(), name: "Referee" });
+const client = new Client({ key, transport: new PinnedTransport(), name: "Referee", asksBeforeRepeating: false });
 const group = await client.open(new FileStore("league.state"), () => client.found(server, "League", "Full"));
 const { id: lobby, outbox } = group;
 const session = await group.resume();

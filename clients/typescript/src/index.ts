@@ -8,6 +8,7 @@ export {
   Forked,
   Full,
   Incompatible,
+  LostRemovals,
   NotMember,
   OtherBranch,
   OutcomeUnknown,

@@ -78,5 +78,16 @@ for (const file of ["clients/typescript/examples/tournament.mjs", "crates/client
     const { streams } = await referee.group(group.id, group.card ? [group.card.value.hint] : []).snapshot();
     const messages = streams.map(({ state }) => Number(state.tip.messages));
     assert.deepEqual(messages, [2 * MATCHES, ...Array(MATCHES).fill(3)]);
+
+    // A loss takes the bot's answer, and not the command.
+    await bot.kill();
+    await group.sendText(group.id, `!match ${rival.public}`);
+    const restore = await cluster.backUpEmber();
+    const offered = async () => {
+      for (; ; await setTimeout(50, null, { signal: context.signal })) for await (const it of group.offers()) return it;
+    };
+    bot = await start();
+    await offered().then(() => restore());
+    await offered();
   });
 }

@@ -116,3 +116,20 @@ test("a count leaves out purges and own messages, and comes back with the user",
   await post();
   await settled("Back", 1);
 });
+
+test("messages from one device are not unread on another", { timeout: 120_000 }, async (context) => {
+  const [cluster, transport] = [await startCluster(), new PinnedTransport()];
+  const options = { key: Keyring.generate(), transport, home: parseHint(cluster.hearth) };
+  const [phone, laptop] = [new Client(options), new Client(options)];
+  await phone.register("ida");
+  const { group, session } = await phone.join(await cluster.found("Own"));
+  await cluster.owner("send", "Own", "anyone there?");
+  for (const text of ["yes", "on my way"]) await group.sendText(group.id, text);
+  const [here, there] = [phone.inbox([group]), laptop.inbox([laptop.group(group.id)])];
+  context.after(() => {
+    for (const open of [here, there, session, transport]) open.close();
+    return cluster.stop();
+  });
+  await watch(here)({ Own: 1 }).then(() => here.sync());
+  await there.sync().then(() => watch(there)({ Own: 1 }));
+});

@@ -57,6 +57,31 @@ test("two processes on one store", { timeout: 300_000 }, async (context: TestCon
   });
 });
 
+test("what a later copy has below a cursor or a marker", { timeout: 300_000 }, async (context) => {
+  const owner = await founder(context, "below");
+  const guest = async () => device(context, joining(await owner.invite()));
+  const [reader, marker] = [await guest(), await guest()];
+  const older = await cluster.backUpEmber();
+  await owner.sendText(owner.id, "kept");
+  await reader.start().then(news);
+  const newer = await cluster.backUpEmber();
+  await older().then(() => reader.start().then(hear));
+  const [{ position: start }, group] = [await owner.sendText(owner.id, "between"), await marker.start()];
+  const inbox = marker.client.inbox([group]);
+  context.after(() => inbox.close());
+  inbox.markRead(group.id, (await group.read(group.id, { kind: "From", start, count: 1 })).page[0] ?? assert.fail());
+  await newer().then(() => reader.start().then(hear));
+
+  await context.test("is told before it is delivered again", async () => {
+    for await (const event of await (await reader.start()).resume())
+      if (event.kind === "Lost") return assert.equal(event.start, (await shown(owner))[0]?.position);
+  });
+  await context.test("is unread", async () => {
+    await owner.snapshot();
+    for await (const { count, loss } of inbox) if (loss === owner.chain?.current.loss) return assert.equal(count, 1);
+  });
+});
+
 test("a retraction finds a text whose repeat landed with no receipt", { timeout: 300_000 }, async (context) => {
   const [owner, { submit }] = [await founder(context, "unreceipted"), Requester.prototype];
   const guest = async (text: string) => ({ text, ...(await device(context, joining(await owner.invite()))) });

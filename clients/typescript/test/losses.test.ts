@@ -42,7 +42,7 @@ test("a session follows its group to the standby that rescues it", { timeout: 12
   while ((await cluster.owner("standby", "show", "Rescued")).lag_s === null) signal.throwIfAborted();
   const { tenure } = await cluster.owner("rescue", "Rescued");
   const slot = (BigInt((tenure as { loss: number }).loss) << 40n) + before + 2n;
-  assert.deepEqual(await readTo(session, slot), { delivered: [slot], lost: [] });
+  assert.deepEqual(await readTo(session, slot), { delivered: [slot], lost: [[before + 2n, slot]] });
   assert.equal((await group.sendText(group.id, "after")).position, slot + 1n);
 });
 

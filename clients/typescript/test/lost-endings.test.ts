@@ -3,7 +3,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Client, type Group, Keyring, parseLink, type Store } from "../src/index.js";
+import { Client, type Group, Keyring, LostRemovals, parseLink, type Store } from "../src/index.js";
 import { pinned as transport } from "./resident.js";
 import { cluster } from "./running.js";
 
@@ -52,8 +52,7 @@ test("repeats give no access back", { timeout: 120_000 }, async (context) => {
   const oldLink = await replacing.group.invite();
   await (await run()).ban(group.id, pest.user);
   await restore();
-  for (const each of [kicked.group, group, kicked.group])
-    await repeatAll(each).catch((error) => context.diagnostic(`${error}`));
+  for (const each of [group, kicked.group]) await repeatAll(each);
 
   await context.test("a kick and a return leave a member outside the circle", async () => {
     assert.equal((await kicked.group.snapshot()).streams.length, 1);
@@ -73,8 +72,9 @@ test("repeats give no access back", { timeout: 120_000 }, async (context) => {
     await repeatAll(heir);
     await assert.rejects(enter(oldLink));
   });
-  await context.test("a program that ended on its receipt repeats its ban", async () => {
-    await (await run()).sendText(group.id, "later");
+  await context.test("a program that ended on its receipt knows of its ban", async () => {
+    await assert.rejects((await run()).sendText(group.id, "later"), LostRemovals);
+    await repeatAll(await run());
     await assert.rejects(pest.group.sendText(group.id, "banned"));
   });
 });

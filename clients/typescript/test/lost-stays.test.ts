@@ -105,6 +105,8 @@ test("a loss takes an admission, a return and a join", { timeout: 240_000 }, asy
   await each(joined, (app) => app.join(link));
   await show(joined, group.id, "lost with a join");
   await restore();
+  await group.snapshot();
+  for (const lost of group.lost()) group.dismiss(lost);
 
   await context.test("the admission", async () => {
     assert.deepEqual(await show(admitted, group.id, "reopened"), all(["old", "reopened"]));

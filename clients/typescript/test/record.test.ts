@@ -3,7 +3,6 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { isLater, overrules } from "../src/client/record/decisions.js";
 import { type Item, UNLANDED } from "../src/client/record/item.js";
 import { WriteRecord } from "../src/client/record/record.js";
 import { afterQuota, afterRefusal, afterSearch, batchLength, fateOf, outranks } from "../src/client/record/rules.js";
@@ -46,33 +45,6 @@ test("the merges are those of the vectors", () => {
   }
 });
 
-/** A kind, and the letter of the user, invite or key that it names. */
-function content(words: string): Content {
-  const [kind = "", name = "a"] = words.split(" ");
-  const special: Record<string, object> = {
-    Promote: { kind: "SetRole", role: "Moderator" },
-    Demote: { kind: "SetRole", role: "Member" },
-    Pause: { kind: "PauseInvite" },
-    Topic: { kind: "Set", value: { kind } },
-    Key: { kind: "Set", value: { kind, name } },
-    ReadOnly: { kind: "Set", value: { kind: "Rule", value: { kind } } },
-    Closed: { kind: "Set", value: { kind: "Rule", value: { kind } } },
-  };
-  return { kind, user: name, key: name, ...special[kind] } as Content;
-}
-
-test("the later decisions are those of the vectors", () => {
-  for (const it of cases.decisions) {
-    const found = overrules(
-      { author: it.by, content: content(it.later) },
-      { author: "a", content: content(it.earlier) },
-    );
-    assert.equal(found, it.overrules, JSON.stringify(it));
-  }
-  for (const { name, position, salt, first, time, later } of cases.stamps)
-    assert.equal(isLater(BigInt(position), salt, { position: BigInt(first), time }), later, name);
-});
-
 test("a state of 0.5.0 keeps its lost commits and its sent, failed and waiting items", () => {
   const client = new Client({
     key: new SecretKey("11".repeat(32)),
@@ -85,7 +57,7 @@ test("a state of 0.5.0 keeps its lost commits and its sent, failed and waiting i
   for (const group of [released, client.restore(released.save())]) {
     assert.deepEqual(
       group.lost().map(({ addressed }) => named(addressed.entry.content)),
-      ["Ban", "taken"],
+      ["taken", "Ban"],
     );
     assert.deepEqual(
       group.outbox.items().map((it) => [it.id, it.position ?? it.failure ?? it.status, named(it.content)]),

@@ -1,4 +1,4 @@
-// Each write keeps its place, and a repeat lands once and undoes nothing that came later, on real servers.
+// Each write keeps its place, and a repeat lands once, on real servers.
 
 import assert from "node:assert/strict";
 import { mock, type TestContext, test } from "node:test";
@@ -10,6 +10,7 @@ import {
   type Group,
   hash,
   Keyring,
+  LostRemovals,
   NotSent,
   OverQuota,
   parseHint,
@@ -39,28 +40,33 @@ async function guild(context: TestContext) {
 
 /** Each pauses for the backup, and then for the loss. */
 const STORIES: Record<string, (scene: Awaited<ReturnType<typeof guild>>) => AsyncGenerator<void>> = {
-  async *"lost removals land ahead of writes that were signed with no word of the loss"({ owner, id, user, say }) {
+  async *"lost removals hold up writes that were signed with no word of the loss"({ owner, id, user, say }) {
     const secret = await say("secret");
     yield;
     await Promise.all([owner.ban(id, user), owner.retract(id, secret)]);
     yield;
+    await assert.rejects(say("held"), LostRemovals);
+    assert.deepEqual(await said(owner), []);
+    await owner.outbox.addText("waits", id, "waits");
+    while (!(owner.outbox.problem instanceof LostRemovals)) await setTimeout(20);
+    await owner.outbox.discard("waits").then(() => repeatAll(owner));
     const [first] = await Promise.all([say("a"), say("b")]);
     const { page } = await owner.read(id, { kind: "From", start: first - 2n, count: 9 });
     assert.deepEqual(
       page.map(({ entry }) => entry?.content.kind),
-      ["Ban", "Retract", "Message", "Message"],
+      ["Retract", "Ban", "Message", "Message"],
     );
     assert.deepEqual(await said(owner), ["a", "b"]);
   },
-  async *"a repeat undoes no later decision of another device"({ owner, phone, member, link, id, user }) {
+  async *"no later decision of another device is undone unasked"({ owner, phone, member, link, id, user }) {
     yield;
     await Promise.all([owner.ban(id, user), owner.setName("old")]);
     yield;
     await Promise.all([phone.ban(id, user), phone.unban(id, user), phone.setName("new")]);
     (await member.join(parseLink(link))).close();
-    await repeatAll(owner);
+    await idle(owner);
     const [own, other] = [(await owner.snapshot()).streams, (await member.snapshot()).streams];
-    assert.deepEqual([own[0]?.member.profile.name, other.length, owner.lost()], ["new", 1, []]);
+    assert.deepEqual([own[0]?.member.profile.name, other.length, owner.lost().length], ["new", 1, 2]);
   },
   async *"a lost message stays away once it is retracted"({ owner, phone, member, id, say }) {
     yield;
@@ -98,7 +104,7 @@ const STORIES: Record<string, (scene: Awaited<ReturnType<typeof guild>>) => Asyn
     for (const letter of "abcdef") await say(letter.repeat(50_000), member);
     yield;
     await idle(member);
-    assert.equal(member.outbox.get("item")?.failure, "Lost");
+    assert.equal(member.outbox.get("item")?.failure, "Unknown");
   },
   async *"a purge that is cut short is repeated, and takes no topic in use"({ owner, id, say }) {
     const [spam, { position: topic }] = [await say("spam"), await owner.set(id, { kind: "Topic", value: "finals" })];
@@ -127,13 +133,56 @@ const STORIES: Record<string, (scene: Awaited<ReturnType<typeof guild>>) => Asyn
     await member.repeat(repeated).then(() => add("said again"));
     assert.deepEqual([await said(owner), member.lost()], [["repeated", "said again"], []]);
   },
-  async *"a ban that was refused goes ahead of a write once the role is back"({ owner, member, id, user, say }) {
+  async *"a purge that was refused lands once the role is back"({ owner, member, id, user, newcomer }) {
+    const { position: start } = await (await newcomer()).group.sendText(id, "abuse");
     yield;
-    await owner.setRole(id, user, "Moderator").then(() => member.ban(id, new SecretKey().public));
+    await owner.setRole(id, user, "Moderator").then(() => member.purge(id, [{ start, end: start + 1n }]));
     yield;
-    await say("one", member).then(() => repeatAll(owner));
-    const { page } = await owner.read(id, { kind: "From", start: (await say("two", member)) - 1n, count: 1 });
-    assert.equal(page[0]?.entry?.content.kind, "Ban");
+    await member.snapshot();
+    assert.deepEqual([await said(owner), member.lost().length], [["abuse"], 1]);
+    await repeatAll(owner).then(() => member.snapshot());
+    assert.deepEqual([await said(owner), member.lost()], [[], []]);
+  },
+  async *"a text that its author repeats is erased again by a later process"({
+    founder,
+    guest,
+    owner,
+    member,
+    id,
+    say,
+  }) {
+    const laptop = guest.client.restore(member.save());
+    yield;
+    const [start, retracted] = [await say("purged", laptop), await say("retracted", laptop), await say("kept", laptop)];
+    await Promise.all([owner.purge(id, [{ start, end: start + 1n }]), member.retract(id, retracted)]);
+    yield;
+    for (const group of [owner, member, laptop]) await repeatAll(group).then(() => group.persist());
+    assert.equal((await said(laptop)).length, 3);
+    for (const { start } of [founder, guest]) await (await start()).snapshot();
+    assert.deepEqual(await said(laptop), ["kept"]);
+  },
+  async *"an inbox repeats a lost retraction, and tells of the loss"({ guest, member, owner, id, say }) {
+    const [group, position] = [guest.client.restore(member.save()), await say("regretted", member)];
+    yield;
+    await group.retract(id, position).then(() => say("lost", group));
+    const inbox = guest.client.inbox([group]);
+    yield;
+    for await (const { loss } of inbox) if (loss > 0) break;
+    assert.deepEqual([await said(owner), group.lost().length], [[], 1]);
+  },
+  async *"a message that had no receipt waits for its author's choice"({ guest, member, owner, id }) {
+    yield;
+    const { requester } = Reflect.get(member, "parts") as GroupParts;
+    mock.method(requester, "submit", () => Promise.reject(new Unreachable([])));
+    await member.outbox.addText("item", id, "unanswered");
+    while (!member.outbox.problem) await setTimeout(20);
+    member.outbox.close();
+    yield;
+    const group = await guest.start();
+    await assert.rejects(group.outbox.landed("item"), NotSent);
+    assert.deepEqual([await said(owner), group.lost()[0]?.isCertain], [[], false]);
+    await repeatAll(group);
+    assert.deepEqual([await said(owner), group.lost()], [["unanswered"], []]);
   },
   async *"a ban that was lifted still puts its user out"({ owner, member, link, id, user }) {
     yield;
@@ -153,22 +202,25 @@ const STORIES: Record<string, (scene: Awaited<ReturnType<typeof guild>>) => Asyn
     await repeatAll(owner);
     assert.deepEqual((await member.snapshot()).streams.length, 0);
   },
-  async *"a kick that finds nobody stays listed, and follows the lost join"({ owner, id, say, newcomer }) {
+  async *"a kick that finds nobody stays listed until the lost join is back"({ owner, id, say, newcomer }) {
     yield;
     const { group, user } = await newcomer();
     await setTimeout(2000).then(() => owner.kick(id, user));
     yield;
     await assert.rejects(repeatAll(owner));
-    await repeatAll(group).then(() => say("after"));
+    await say("not held up")
+      .then(() => repeatAll(group))
+      .then(() => repeatAll(owner));
     assert.deepEqual([(await group.snapshot()).streams, owner.lost()], [[], []]);
   },
-  async *"an outbox's repeat does not pass for a later decision"({ owner, phone, id }) {
+  async *"an outbox lists a lost setting, and leaves the later one"({ owner, phone, id }) {
     yield;
     await owner.outbox.add("topic", id, { kind: "Set", value: { kind: "Topic", value: "old" } });
-    await owner.outbox.landed("topic").then(() => setTimeout(3000));
+    await owner.outbox.landed("topic");
     await phone.set(id, { kind: "Topic", value: "new" });
     yield;
-    await idle(owner).then(() => repeatAll(phone));
+    await repeatAll(phone).then(() => idle(owner));
+    assert.equal(owner.outbox.get("topic")?.failure, "Lost");
     assert.equal((await phone.snapshot()).streams[0]?.state.settings.topic, "new");
   },
   async *"a lost circle that was left keeps its id"({ owner }) {
@@ -195,7 +247,7 @@ const STORIES: Record<string, (scene: Awaited<ReturnType<typeof guild>>) => Asyn
     const { group } = await newcomer();
     assert.equal(await retractAll(group, id), 1);
     yield;
-    await group.snapshot().then(() => group.repeat(group.lost().at(-1) ?? assert.fail()));
+    await group.snapshot().then(() => group.repeat(group.lost()[0] ?? assert.fail()));
     assert.equal((await group.snapshot()).streams[0]?.member.profile.name, "");
   },
 };
@@ -206,8 +258,7 @@ test("after a loss", limit, async (context) => {
   );
   const goOn = () => Promise.all(stories.map(([, story]) => story.next()));
   const restore = await goOn().then(() => cluster.backUpEmber());
-  // Decisions are told apart by whole seconds.
-  await goOn().then(() => Promise.all([restore(), setTimeout(2000)]));
+  await goOn().then(() => restore());
   for (const [name, story] of stories) await context.test(name, async () => void (await story.next()));
 });
 

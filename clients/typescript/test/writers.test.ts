@@ -56,6 +56,8 @@ async function play(context: TestContext, seed: number) {
     },
     async (at) => {
       const kind = below(2) === 0 ? "Ban" : "Unban";
+      // Or the repeat of an earlier one would stand over it.
+      await repeatAll(moderators[at]);
       try {
         await moderators[at].write(id, { kind, user: STRANGER });
         model.isBanned = kind === "Ban";

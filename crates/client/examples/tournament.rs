@@ -10,7 +10,8 @@ use guildhall_protocol::{Content, Hash, Policy, SecretKey, Window};
 async fn main() -> anyhow::Result<()> {
     let server = std::env::args().nth(1).unwrap_or_default().parse()?;
     let key = SecretKey::from_seed(std::fs::read_to_string("bot.key")?.parse::<Hash>()?.0);
-    let options = Options { name: "Referee".into(), ..Options::default() };
+    let options =
+        Options { name: "Referee".into(), asks_before_repeating: false, ..Options::default() };
     let client = Client::new(key, (&system_host(NetOptions::user())).into(), options);
     let founding = client.found(&server, "League", Policy::Full);
     let group = client.open(FileStore::new("league.state"), founding).await?;

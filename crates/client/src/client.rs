@@ -75,8 +75,8 @@ pub struct Options {
     /// [Protect](crate::Group::protect_ownership) each group that the user owns. Turn it off only while
     /// they have not saved their phrase, since they could then do nothing as its owner without it.
     pub protects_ownership: bool,
-    /// Has the outbox [list](crate::Group::lost) a message that a loss took, and not repeat it unasked.
-    /// Turn it off only for texts that may come back although they were purged: the purge may be lost too.
+    /// Has the outbox [list](crate::Group::lost) the items that a loss took. Turned off, it repeats them all.
+    /// That may bring back a purged text or undo a later decision, since the loss may have taken those too.
     pub asks_before_repeating: bool,
 }
 

@@ -128,6 +128,11 @@ pub enum Error {
     /// The outbox has given an item up. An id that it does not have counts as discarded.
     #[error("the outbox could not send it ({0:?}); retry or discard it")]
     NotSent(Status),
+    /// Nothing was sent, since whoever a [lost](crate::Group::lost) removal shut out could read it.
+    #[error(
+        "a declared loss has undone a ban, kick or revocation of yours, so nothing was sent; repeat or dismiss your lost commits first"
+    )]
+    LostRemovals,
     /// An audit starts at position 0, which the user may not read.
     #[error("your history starts at position {floor}; an audit needs a member who can read it all")]
     HistoryHidden { floor: u64 },
@@ -156,6 +161,7 @@ impl Error {
             Self::InviteInvalid
                 | Self::Refused(_)
                 | Self::NotMember
+                | Self::LostRemovals
                 | Self::NotRegistered { .. }
                 | Self::Declined { .. }
                 | Self::Incompatible { .. }

@@ -9,8 +9,8 @@ use tokio::time::timeout;
 use crate::courier::{Courier, Scope};
 use crate::group::{Sending, WeakGroup};
 use crate::parallel::spawn;
-use crate::record::decisions::Kind;
 use crate::record::item::UNSIGNED;
+use crate::record::kinds::Kind;
 use crate::record::{Outgoing, Status};
 use crate::{Error, Group};
 
@@ -53,7 +53,7 @@ impl Group {
                 && [it.stream, self.id().stream()].contains(&stream)
         });
         let is_done = |problem: &Option<Error>| {
-            let is_held = problem.as_ref().is_some_and(lacks_room);
+            let is_held = problem.as_ref().is_some_and(holds_messages);
             let mut due = earlier.iter().filter(|it| !is_held || it.kind == Kind::Removal);
             due.all(|it| {
                 self.writes().record.latest(it).is_none_or(|it| it.status != Status::Waiting)
@@ -86,19 +86,15 @@ impl Outbox {
             return Err(Error::CannotWait);
         }
         let draft = self.0.sign_until(stream, content, UNSIGNED, None);
+        self.0.note_retracted(&draft);
         self.0.with_record(|record, sight| {
             let Some(item) = record.get(id).cloned() else {
                 record.note_retraction(&draft.entry);
                 return record.add(id, draft).then_some(()).ok_or(Error::OutboxFull);
             };
-            // A refused repeat may have come before what it answers was back.
-            let is_said_again = match item.status {
-                Status::Refused(_) => true,
-                Status::Lost | Status::Unknown | Status::Sent { .. } => item.kind == Kind::Message,
-                _ => false,
-            };
-            if is_said_again && item.meant().is_some() && sight.may_be_lost(&item) {
-                record.change(&item, |it| it.status = Status::Waiting);
+            if item.meant().is_some() && item.status != Status::Waiting && sight.may_be_lost(&item)
+            {
+                record.change(&item, |it| it.ask_again(sight.record()));
             }
             Ok(())
         })?;
@@ -162,20 +158,20 @@ impl Outbox {
     /// Has a failed item wait again. One that was unknown may then be there twice. Fails with
     /// [`Error::NotSent`] if there is nothing to send.
     pub async fn retry(&self, id: &str) -> Result<(), Error> {
-        {
-            let record = &mut self.0.writes().record;
+        self.0.with_record(|record, sight| {
             let item = record.get(id).cloned().ok_or(Error::NotSent(Status::Discarded))?;
             match item.status {
                 Status::Waiting | Status::Sent { .. } => {}
                 status if item.content().is_none() => return Err(Error::NotSent(status)),
                 status => record.change(&item, |it| {
-                    it.status = Status::Waiting;
+                    it.ask_again(sight.record());
                     if status == Status::Unknown {
                         it.unsign();
                     }
                 }),
             }
-        }
+            Ok(())
+        })?;
         self.changed().await
     }
 
@@ -206,31 +202,30 @@ impl Outbox {
 }
 
 /// Whether `error` holds messages back, but neither removals nor a leave.
-fn lacks_room(error: &Error) -> bool {
-    matches!(error.clone().cause(), Error::OverQuota { .. } | Error::Full { .. })
+fn holds_messages(error: &Error) -> bool {
+    matches!(
+        error.clone().cause(),
+        Error::OverQuota { .. } | Error::Full { .. } | Error::LostRemovals
+    )
 }
 
 async fn run(group: WeakGroup, sending: Arc<Sending>) {
     let mut failures = 0;
     while let Some(group) = group.upgrade() {
-        let [removals, own, passing] = [Scope::Removals, Scope::Outbox, Scope::Passing]
+        let [erasures, own, passing] = [Scope::Erasures, Scope::Outbox, Scope::Passing]
             .map(|scope| Courier { group: &group, scope });
-        let before = removals.work() + own.work();
+        let before = erasures.work() + own.work();
         let round = async {
-            // A removal that is refused again wakes this loop, which must still pause.
-            if failures == 0 && own.work() > 0 {
-                group.revive_removals().await?;
-            }
-            group.restore_removals().await?;
+            group.repeat_erasures().await?;
             let outcome = if own.work() > 0 { own.round().await.map(drop) } else { Ok(()) };
-            if outcome.as_ref().is_err_and(lacks_room) && !passing.queues().is_empty() {
+            if outcome.as_ref().is_err_and(holds_messages) && !passing.queues().is_empty() {
                 passing.round().await?;
             }
             outcome
         };
         // Also with no work, since another process may have done it.
         sending.problem.send_replace(round.await.err());
-        let left = removals.work() + own.work();
+        let left = erasures.work() + own.work();
         failures = if left < before.max(1) { 0 } else { failures + 1 };
         let pause = group.client().pause(failures);
         drop(group);

@@ -31,6 +31,8 @@ struct Opened {
     card: Option<Card>,
     /// Whether the card has been asked for since then.
     is_located: bool,
+    /// The number of the chain's last loss when it was loaded, if it had a chain.
+    loss: Option<u32>,
 }
 
 /// See the module.
@@ -453,16 +455,8 @@ impl Account {
             Some(evidence) => failure.next(keep_evidence(&self.store, &evidence)),
             None => failure,
         });
-        for Opened { group, .. } in &self.opened {
-            let lost = group.lost();
-            if let count @ 1.. = lost.len() {
-                let has = if lost.iter().all(|it| it.is_certain) { "has" } else { "may have" };
-                self.output.warn(format_args!(
-                    "your commits that a declared loss {has} taken: {count}; any bans and purges among \
-                     them are undone until you repeat them: guildhall lost {:.8} --repeat",
-                    group.id()
-                ));
-            }
+        for Opened { group, loss, .. } in &self.opened {
+            crate::commands::lost::tell(self.output, group, *loss);
         }
         // The command's own result stands. Reporting a saved write as failed would get it repeated.
         if let Err(failure) = self.save() {
@@ -504,7 +498,8 @@ fn keep_evidence(store: &Store, evidence: &Evidence) -> String {
 
 impl Opened {
     fn new(group: &Group, file: GroupFile, is_kept: bool) -> Self {
-        Self { group: group.clone(), file, is_kept, card: group.card(), is_located: false }
+        let loss = group.chain().map(|it| it.current().loss);
+        Self { group: group.clone(), file, is_kept, card: group.card(), is_located: false, loss }
     }
 }
 

@@ -129,6 +129,8 @@ impl From<Error> for Failure {
             Error::Keys(KeyError::NeedsPhrase) => failure(Kind::Usage).next("repeat the command with --phrase"),
             Error::Keys(KeyError::Outdated) | Error::Refused(Refusal::WrongKey(_)) => { failure(Kind::Refused).next("guildhall key restore") }
             Error::Keys(KeyError::OtherPhrase | KeyError::NeedsHome) => failure(Kind::Usage),
+            Error::LostRemovals => failure(Kind::Refused)
+                .next("see `guildhall lost GROUP`, and repeat that with --repeat or --dismiss"),
             Error::Refused(Refusal::OwnerMustStay) => {
                 failure(Kind::Refused).next("guildhall owner GROUP USER")
             }

@@ -3,13 +3,14 @@
 //!
 //! The shared checker holds every commit to be for ever, so these runs have a checker of their own:
 //! no position has two commits, each app ends up with the final history, and whatever had a receipt
-//! is there once after its author has repeated what the library calls lost.
+//! is there once after its author has repeated what the library calls lost. Nothing comes back
+//! unasked, and a retracted text never does.
 
 mod hostile_source;
 mod partitions;
 mod standbys;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use guildhall_client::{Direction, Error, Event, Group, View};
@@ -50,7 +51,12 @@ struct Run {
     sites: Mutex<Vec<Arc<Operator>>>,
     /// Every commit that anyone was told of.
     commits: Mutex<BTreeMap<u64, CommitId>>,
-    receipted: Mutex<Vec<String>>,
+    /// Each message that had a receipt, with its position then.
+    receipted: Mutex<BTreeMap<String, u64>>,
+    /// The bodies of the messages whose authors have asked for a repeat.
+    asked: Mutex<BTreeSet<Vec<u8>>>,
+    /// Those whose retraction had a receipt.
+    retracted: Mutex<Vec<String>>,
     /// What each app holds, having dropped what it was told is lost.
     views: Mutex<Vec<BTreeMap<u64, CommitId>>>,
 }
@@ -76,6 +82,8 @@ pub async fn simulate(seed: u64, rounds: Rounds, has_bots: bool) -> Report {
         cast,
         commits: Mutex::default(),
         receipted: Mutex::default(),
+        asked: Mutex::default(),
+        retracted: Mutex::default(),
         views: Mutex::default(),
     });
     let record = &run.cast.stage.record;
@@ -273,7 +281,10 @@ impl Run {
             let sent = handle.send_text(handle.id().stream(), &text).await;
             if let Ok(receipt) = stage.vet(&handle, sent) {
                 self.see(receipt.position(), receipt.id());
-                self.receipted.lock().push(text);
+                self.receipted.lock().insert(text, receipt.position());
+            }
+            if number % 10 == 9 {
+                self.retract(&handle, format!("{user}/{}", number - 4)).await;
             }
             if stage.dice.one_in(8) {
                 self.repeat(&handle).await.ok();
@@ -281,12 +292,28 @@ impl Run {
         }
     }
 
+    /// Whatever comes of it, the text need no longer be there.
+    async fn retract(&self, handle: &Group, text: String) {
+        let Some(position) = self.receipted.lock().remove(&text) else { return };
+        let stage = &self.cast.stage;
+        if stage.vet(handle, handle.retract(handle.id().stream(), position).await).is_ok() {
+            stage.record.count("retracted");
+            self.retracted.lock().push(text);
+        }
+    }
+
     async fn repeat(&self, handle: &Group) -> Result<(), Error> {
         let stage = &self.cast.stage;
         for lost in handle.lost() {
-            if !matches!(lost.addressed.entry.content, Content::Message { .. }) {
-                handle.dismiss(&lost);
-            } else if let Some(receipt) = stage.vet(handle, handle.repeat(&lost).await)? {
+            match &lost.addressed.entry.content {
+                Content::Message { body, .. } => self.asked.lock().insert(body.to_vec()),
+                Content::Retract { .. } => continue,
+                _ => {
+                    handle.dismiss(&lost);
+                    continue;
+                }
+            };
+            if let Some(receipt) = stage.vet(handle, handle.repeat(&lost).await)? {
                 stage.record.count("repeated");
                 self.see(receipt.position(), receipt.id());
             }
@@ -359,6 +386,13 @@ impl Run {
             self.see(commit.position(), commit.id());
             if let Some(Content::Message { body, .. }) = commit.entry().map(|it| &it.content) {
                 *counts.entry(body).or_default() += 1;
+                let text = String::from_utf8_lossy(body);
+                let has_moved =
+                    self.receipted.lock().get(&*text).is_some_and(|it| *it != commit.position());
+                // A later copy may have an earlier landing of the same call.
+                if has_moved && !self.goes_forward && !self.asked.lock().contains(&body[..]) {
+                    record.violate(Rule::Once, format!("{text} was repeated unasked"));
+                }
             }
         }
         // A settlement that brings a commit back takes its repeat away.
@@ -366,7 +400,10 @@ impl Run {
         for (body, _) in counts.iter().filter(|(_, count)| **count > 1 && !may_be_twice) {
             record.violate(Rule::Once, format!("{} is there twice", String::from_utf8_lossy(body)));
         }
-        for text in self.receipted.lock().iter().filter(|it| !counts.contains_key(it.as_bytes())) {
+        for text in self.retracted.lock().iter().filter(|it| counts.contains_key(it.as_bytes())) {
+            record.violate(Rule::Withheld, format!("{text} is back, although it was retracted"));
+        }
+        for text in self.receipted.lock().keys().filter(|it| !counts.contains_key(it.as_bytes())) {
             record.violate(Rule::Saved, format!("{text} is gone, and was not called lost"));
         }
         for (user, view) in self.views.lock().iter().enumerate() {

@@ -62,8 +62,8 @@ export interface Options {
    */
   readonly protectsOwnership?: boolean;
   /**
-   * Has the outbox list a message that a loss took in `Group.lost`, and not repeat it unasked. Turn it off only for texts
-   * that may come back although they were purged: the purge may be lost too.
+   * Has the outbox list the items that a loss took in `Group.lost`. Turned off, it repeats them all. That may bring back
+   * a purged text or undo a later decision, since the loss may have taken those too.
    */
   readonly asksBeforeRepeating?: boolean;
 }

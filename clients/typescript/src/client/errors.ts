@@ -66,6 +66,15 @@ export class NotMember extends Error {
   }
 }
 
+/** Nothing was sent, since whoever a removal in `Group.lost()` shut out could read it. */
+export class LostRemovals extends Error {
+  override readonly name = "LostRemovals";
+
+  constructor() {
+    super("a declared loss has undone a ban, kick or revocation of yours; repeat or dismiss your lost commits first");
+  }
+}
+
 /** The error for what `submit` said of `entry`. It is `Refused` only if the entry has not landed and never will. */
 export function errorForEntry(entry: Addressed, refusal: Refusal): Refused | NotMember | OutcomeUnknown {
   if (refusal === "NotMember") return new NotMember();

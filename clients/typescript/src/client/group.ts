@@ -22,8 +22,11 @@ import { servedAfter, takeChain } from "./branches.js";
 import { Courier } from "./courier/courier.js";
 import { GroupCursors } from "./cursors.js";
 import { Directory, type User } from "./directory.js";
+import { Erasures } from "./erasures.js";
 import { Behind, errorForEntry, OtherBranch, Refused } from "./errors.js";
+import { firstUnread } from "./inbox/rules.js";
 import { announceKeys, keepKeys } from "./keys.js";
+import type { Losses } from "./losses.js";
 import { Outbox } from "./outbox.js";
 import { OwnerCalls } from "./owner-calls.js";
 import { GroupReader } from "./reader.js";
@@ -36,7 +39,6 @@ import { readSaved, type Saved, writeSaved } from "./saved.js";
 import { Follower, type GroupParts, type Session, type View } from "./session.js";
 import { Keeper, type Store } from "./store.js";
 import { never } from "./timing.js";
-import { recounted, type Unsaved } from "./unsaved.js";
 import { CORRECTIONS_MAX, Writer } from "./writer.js";
 
 /** One user's way into one group. The group-wide stream's id is `id`. */
@@ -70,26 +72,19 @@ export class Group extends OwnerCalls {
     const router = new GroupRouter(user, directory, (via, timeLeftMs) => requester.askTime(via, timeLeftMs));
     const requester: Requester = new Requester(user, directory, router);
     const cursors = new GroupCursors();
-    const write = (unsaved: Unsaved) => {
+    const write = () => {
       const items = requester.record.all();
       const rival = !directory.hasChangedBranch && this.rival;
-      // The heads of this branch are then not stored, so this process stays counted.
-      const text = rival
-        ? writeSaved({
-            ...rival,
-            record: requester.record.saved(),
-            markers: this.markers,
-            unsaved: recounted(unsaved, null, this.chain?.current.loss ?? 0),
-          })
-        : this.saveHandled(unsaved, cursors.saved("released"));
+      const text = writeSaved(
+        rival ? { ...rival, ...this.savedWrites() } : this.savedHandled(cursors.saved("released")),
+      );
       return { text, done: () => requester.record.noteStored(items) };
     };
-    const merge = (stored: string) => {
-      const saved = readSaved(stored);
-      this.mergeSaved(saved);
-      return saved.unsaved;
-    };
-    const keeper = new Keeper({ merge, write, releaseCursors: () => cursors.release() });
+    const keeper = new Keeper({
+      merge: (stored) => this.merge(stored),
+      write,
+      releaseCursors: () => cursors.release(),
+    });
     const acted = (stream?: Hash) => {
       for (const listener of this.onActed) listener(stream);
     };
@@ -98,7 +93,7 @@ export class Group extends OwnerCalls {
       this.outbox.hasten();
       acted();
     };
-    this.parts = {
+    const parts = {
       user,
       directory,
       requester,
@@ -107,11 +102,12 @@ export class Group extends OwnerCalls {
       keeper,
       reached,
       hastenOutbox: () => this.outbox.hasten(),
-    };
-    const courier = new Courier(this.parts);
-    this.repeats = new Repeats(this.parts, courier);
-    this.outbox = new Outbox(this.parts, courier, this.repeats);
-    this.writer = new Writer(this.parts, this.repeats, this.outbox);
+    } as GroupParts;
+    // These two and the rest need each other.
+    this.parts = Object.assign(parts, { courier: new Courier(parts), erasures: new Erasures(parts) });
+    this.repeats = new Repeats(parts);
+    this.outbox = new Outbox(parts);
+    this.writer = new Writer(parts, this.outbox);
     directory.crossed = (old, next) => {
       this.parts.reader.crossLoss(old, next);
       this.outbox.hasten();
@@ -129,6 +125,7 @@ export class Group extends OwnerCalls {
     cursors.merge(saved);
     for (const [stream] of saved.cursors) if (isChannel(stream)) reader.channels.add(stream);
     group.parts.requester.record.merge(saved.record);
+    group.parts.requester.erased.merge(saved.erased);
     group.markers = saved.markers;
     return group;
   }
@@ -136,7 +133,7 @@ export class Group extends OwnerCalls {
   /** What to store between runs: the chain, the verified heads, receipts, how far events were delivered, the outbox, and the user's own last entries. No key. */
   save(): string {
     this.parts.cursors.confirm();
-    return this.saveHandled();
+    return writeSaved(this.savedHandled());
   }
 
   /** Has `persist`, each write, the outbox and a session's `texts` keep the state in `store`. Whatever waits in the outbox is sent. */
@@ -149,6 +146,7 @@ export class Group extends OwnerCalls {
   handOn(heir: Group): void {
     this.outbox.handOn(heir.outbox);
     heir.parts.requester.record.merge(this.parts.requester.record.saved());
+    heir.parts.requester.erased.merge(this.parts.requester.erased.saved());
     heir.parts.keeper.store = this.parts.keeper.store;
   }
 
@@ -164,16 +162,28 @@ export class Group extends OwnerCalls {
   }
 
   /** @internal What an inbox needs. None counts an event as handled. */
-  aside(): { copy(): Group; persist(): Promise<void>; fates: Fates } {
-    const { user, keeper, requester } = this.parts;
-    const copy = () => Group.restore(user, this.saveHandled());
-    return { copy, persist: () => keeper.persist(), fates: requester.fates };
+  aside(): {
+    copy(): Group;
+    persist(): Promise<void>;
+    meetLoss(copy: Group): Promise<void>;
+    fates: Fates;
+    losses: Losses;
+  } {
+    const { user, keeper, requester, directory } = this.parts;
+    const unwritten = { record: { items: [], madeWay: 0n }, erased: [] };
+    const copy = () => Group.restore(user, writeSaved({ ...this.savedHandled(), ...unwritten }));
+    const meetLoss = async ({ parts }: Group) => {
+      directory.learn(parts.directory.known);
+      await this.snapshot();
+      await keeper.persistRecord();
+    };
+    return { copy, persist: () => keeper.persist(), meetLoss, fates: requester.fates, losses: requester.losses };
   }
 
   /** An event that the application may still be handling does not count as delivered in this. */
-  private saveHandled(unsaved: Unsaved = [], cursors = this.parts.cursors.saved()): string {
+  private savedHandled(cursors = this.parts.cursors.saved()): Saved {
     const { directory, reader } = this.parts;
-    return writeSaved({
+    return {
       group: this.id,
       chain: directory.known,
       hints: directory.savedHints,
@@ -181,10 +191,14 @@ export class Group extends OwnerCalls {
       ...reader.saved(),
       ...cursors,
       losses: this.parts.requester.losses.saved(),
-      record: this.parts.requester.record.saved(),
-      markers: this.markers,
-      unsaved,
-    });
+      ...this.savedWrites(),
+    };
+  }
+
+  /** What holds on any branch of the chain. */
+  private savedWrites(): Pick<Saved, "record" | "erased" | "markers"> {
+    const { record, erased } = this.parts.requester;
+    return { record: record.saved(), erased: erased.saved(), markers: this.markers };
   }
 
   /**
@@ -193,12 +207,10 @@ export class Group extends OwnerCalls {
    * is left out.
    */
   merge(text: string): void {
-    this.mergeSaved(readSaved(text));
-  }
-
-  private mergeSaved(saved: Saved): void {
+    const saved = readSaved(text);
     if (saved.group !== this.id) throw new RangeError("that is another group's saved state");
     this.parts.requester.record.merge(saved.record);
+    this.parts.requester.erased.merge(saved.erased);
     this.outbox.start();
     this.markers = mergeMarkers(this.markers, saved.markers);
     this.rival = null;
@@ -297,34 +309,34 @@ export class Group extends OwnerCalls {
     this.parts.cursors.clear();
   }
 
-  /** The user's streams as they are now, with no pages. A non-member gets none. */
-  snapshot(): Promise<Snapshot> {
-    return this.parts.reader.probe(never());
+  /** The first position in `stream` that the user has not marked as read, on this device or another. */
+  firstUnread(stream: Hash): bigint {
+    return firstUnread(this.markers, stream, this.parts.requester.losses.numbering(stream));
+  }
+
+  /** The user's streams as they are now, with no pages. A non-member gets none. If it shows a loss, their purges and retractions are repeated first. */
+  async snapshot(): Promise<Snapshot> {
+    const snapshot = await this.parts.reader.probe(never());
+    await this.parts.erasures.review(snapshot);
+    return snapshot;
   }
 
   /** One page, which may stop short at the far end of its window. */
-  async read(stream: Hash, window: Window): Promise<StreamView> {
-    const view = await this.parts.reader.read(stream, window, never());
-    await this.shown(view.page);
-    return view;
+  read(stream: Hash, window: Window): Promise<StreamView> {
+    return this.parts.reader.read(stream, window, never());
   }
 
   /** All that the user may read in `start..end`, oldest first, up to the head at the first page. */
   async *pages(stream: Hash, start = 0n, end = 2n ** 53n): AsyncIterable<readonly Commit[]> {
-    for await (const page of this.parts.reader.pages(stream, start, end, never())) yield this.shown(page);
+    yield* this.parts.reader.pages(stream, start, end, never());
   }
 
   /** The same with only messages, purges and changes of settings. The rest is skipped with proof, at little cost. */
   async *messages(stream: Hash, start = 0n, end = 2n ** 53n): AsyncIterable<readonly Commit[]> {
     for await (const page of this.parts.reader.pages(stream, start, end, never(), { ofMessages: true })) {
       const kept = page.filter(({ isSkippable }) => !isSkippable);
-      if (kept.length > 0) yield this.shown(kept);
+      if (kept.length > 0) yield kept;
     }
-  }
-
-  private async shown(page: readonly Commit[]): Promise<readonly Commit[]> {
-    if (page.length > 0) await this.parts.keeper.noteReading(this.chain?.current.loss ?? 0);
-    return page;
   }
 
   /**
@@ -357,17 +369,18 @@ export class Group extends OwnerCalls {
   }
 
   /**
-   * Those of the user's last commits that a declared loss has taken as far as this client has heard, in the order to
-   * `repeat` them in. Bans, kicks, purges, retractions and revocations come first, and any other write repeats those before
-   * it leaves. All else keeps its order. Of the outbox's items it has only the messages, since the outbox repeats the rest.
+   * Those of the user's last commits that a declared loss has taken as far as this client has heard, in their order, which
+   * is the one to `repeat` them in. Purges and retractions are repeated unasked, and stay listed only until that has worked.
+   * While a ban, a kick or a revocation has been neither tried again nor dismissed, later writes throw `LostRemovals`.
    */
   lost(): Lost[] {
     return this.parts.requester.fates.lost();
   }
 
   /**
-   * Commits a lost entry again, at most once however often and wherever this is called. Gives null if it is there
-   * already, has nothing left to do, or would undo a later decision or bring back purged text. After a failure it stays listed.
+   * Commits a lost entry again, at most once however often and wherever this is called. It is a new decision, and stands
+   * over any that was made meanwhile. Gives null if it is there already, has nothing left to do, or is known to be purged.
+   * After a failure it stays listed.
    */
   repeat(lost: Lost): Promise<Receipt | null> {
     return this.repeats.repeat(lost);
@@ -437,13 +450,7 @@ export class Group extends OwnerCalls {
     const follower = new Follower(this.parts, view);
     const open = async (sent: readonly Addressed[]) => {
       const opened = await follower.open(sent);
-      noteJoins(
-        this.parts.requester.record,
-        opened.value.chain,
-        sent,
-        opened.value.answer,
-        this.parts.requester.fates.isKept,
-      );
+      noteJoins(this.parts.requester.record, opened.value.chain, sent, opened.value.answer);
       return opened;
     };
     try {

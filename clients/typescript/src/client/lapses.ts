@@ -5,7 +5,7 @@ import { LIMITS } from "../rules/limits.js";
 import { NO_END, newest } from "../rules/window.js";
 import type { Addressed } from "../wire/entries.js";
 import type { Hash } from "../wire/state.js";
-import { LIFETIME_S } from "./record/decisions.js";
+import { LIFETIME_S } from "./record/kinds.js";
 import type { GroupParts } from "./session.js";
 import { never } from "./timing.js";
 

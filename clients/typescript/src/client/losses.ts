@@ -1,6 +1,6 @@
 // What a client keeps so that it can follow a declared loss: how each stream is numbered, and the heads from before it.
 
-import { Numbering, positionIn, type Range } from "../rules/positions.js";
+import { Numbering, positionIn } from "../rules/positions.js";
 import type { Chain } from "../verify/chain.js";
 import { type Infer, list, pair, struct, u64 } from "../wire/bcs.js";
 import { Hash } from "../wire/state.js";
@@ -14,8 +14,11 @@ const ASIDE_MAX = 4096;
 const Place = struct({ record: Hash, position: u64 });
 type Place = Infer<typeof Place>;
 
+export const SavedNumbering = struct({ losses: list(u64), base: u64 });
+export const numberingOf = ({ losses, base }: Infer<typeof SavedNumbering>) => new Numbering(losses, base);
+
 export const SavedLosses = struct({
-  numberings: list(pair(Hash, struct({ losses: list(u64), base: u64 }))),
+  numberings: list(pair(Hash, SavedNumbering)),
   aside: list(pair(Place, Held)),
 });
 export type SavedLosses = Infer<typeof SavedLosses>;
@@ -57,12 +60,6 @@ export class Losses {
     return { survivors: survivors.map(([, head]) => head), rewind: this.renumber(stream, next) };
   }
 
-  /** Whether a head that was verified may descend from a commit in the hole. */
-  mayHold(stream: Hash, { start }: Range): boolean {
-    const isIn = ([{ position }, head]: readonly [Place, Held]) => head.stream === stream && start <= position;
-    return this.aside.length >= ASIDE_MAX || this.aside.some(isIn);
-  }
-
   private renumber(stream: Hash, next: Numbering): bigint | null {
     const old = this.numbering(stream);
     if (next.base > 0n) this.numberings.set(stream, next);
@@ -76,7 +73,7 @@ export class Losses {
 
   /** Takes on what was saved, beyond what is known here. Gives where the cursors of each side must go back to. */
   merge(chain: Chain | null, { numberings, aside }: SavedLosses): Rewinds {
-    const saved = new Map(numberings.map(([stream, { losses, base }]) => [stream, new Numbering(losses, base)]));
+    const saved = new Map(numberings.map(([stream, it]) => [stream, numberingOf(it)]));
     const rewinds: Rewinds = { ours: new Map(), theirs: new Map() };
     const present = chain && positionIn(chain.current, 0n);
     for (const stream of new Set([...saved.keys(), ...this.numberings.keys()])) {

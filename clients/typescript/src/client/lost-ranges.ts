@@ -5,7 +5,7 @@ import type { Chain } from "../verify/chain.js";
 import type { Snapshot, StreamView } from "../verify/snapshot.js";
 import type { Hash } from "../wire/state.js";
 import type { GroupCursors, SessionCursors } from "./cursors.js";
-import { cursorAt, smaller } from "./progress.js";
+import { cursorAt, larger, smaller } from "./progress.js";
 import { copiesOf, Trail } from "./trail.js";
 
 export class LostRanges {
@@ -15,8 +15,6 @@ export class LostRanges {
   constructor(
     private readonly cursors: SessionCursors,
     private readonly group: GroupCursors,
-    /** Whether any process of the application may have been shown a commit there. */
-    private readonly mayHaveShown: (stream: Hash, hole: Range) => boolean,
   ) {
     const saved = cursors.saved();
     for (const [stream, { messages }] of [...saved.cursors, ...saved.left]) this.delivered.set(stream, messages);
@@ -36,11 +34,11 @@ export class LostRanges {
   }
 
   /** What is lost of all that may have been delivered, by a snapshot that may be the first since a loss. */
-  settle({ streams }: Snapshot, chain: Chain, isFirst: boolean): (Range & { stream: Hash })[] {
+  settle({ streams }: Snapshot, chain: Chain, isFirst: boolean): (Range & { stream: Hash; isCertain: boolean })[] {
     const { cursors } = this;
     const lost = new Map<Hash, Range[]>();
-    for (const view of cursors.isResumed ? streams : [])
-      lost.set(view.state.head.stream, this.settleShown(view, chain.current.loss, isFirst));
+    for (const view of streams) lost.set(view.state.head.stream, this.settleShown(view, chain.current.loss, isFirst));
+    const shown = new Set(lost.keys());
     for (const [stream, trail] of cursors.trails) {
       const range = !lost.has(stream) && trail.loss !== chain.current.loss && trail.settleUnseen(copiesOf(chain));
       if (!range) continue;
@@ -49,19 +47,22 @@ export class LostRanges {
       this.group.rewind(stream, range.start);
       this.delivered.delete(stream);
     }
-    return [...lost].flatMap(([stream, ranges]) => ranges.map((range) => ({ stream, ...range })));
+    return [...lost].flatMap(([stream, ranges]) =>
+      ranges.map((range) => ({ stream, ...range, isCertain: shown.has(stream) })),
+    );
   }
 
   private settleShown({ state, numbering, member, firstJoined }: StreamView, loss: number, isFirst: boolean): Range[] {
     const { stream } = state.head;
     const [progress, trail] = [this.cursors.progress(stream), this.cursors.trails.get(stream)];
-    const end = this.delivered.get(stream) ?? progress?.messages ?? 0n;
+    // A loss that is untold may have set the cursor back in an earlier run.
+    const end = larger(
+      this.delivered.get(stream) ?? progress?.messages ?? 0n,
+      trail && trail.loss !== loss ? trail.end : 0n,
+    );
     const next = smaller(end, progress?.messages ?? end);
     this.delivered.set(stream, numbering.renumbered(next));
-    const holes = isFirst || next < end || !this.cursors.get(stream) ? numbering.lostSince(next, end) : [];
-    const lost = holes.filter(
-      (it) => next < end || it.start < end || trail?.hasMet(it) || this.mayHaveShown(stream, it),
-    );
+    const lost = isFirst || next < end || !this.cursors.get(stream) ? numbering.lostSince(next, end) : [];
     const beyond = trail && trail.loss !== loss ? trail.settleShown(loss, numbering) : [];
     const rise = trail?.fallTo(member.floor);
     if (rise) {

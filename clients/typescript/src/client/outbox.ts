@@ -1,21 +1,17 @@
 // Writes that the library sees through by itself, each under an id of the application's.
 
 import { signEntry, takesTurn, tightensHistory } from "../rules/entry.js";
-import { randomHex } from "../rules/keys.js";
 import { contentFits, fits } from "../rules/limits.js";
 import { decode, encode, utf8 } from "../wire/bcs.js";
 import { Addressed, type Content } from "../wire/entries.js";
 import type { Refusal } from "../wire/frames.js";
 import { type Hash, type Policy, ZERO } from "../wire/state.js";
-import type { Courier } from "./courier/courier.js";
 import { Scope } from "./courier/scope.js";
-import { Full, OverQuota, Unreachable } from "./errors.js";
-import { stamped } from "./record/decisions.js";
+import { Full, LostRemovals, OverQuota, Unreachable } from "./errors.js";
 import { DISCARDED, hasFailed, type Item, isWaiting, meant, unsigned } from "./record/item.js";
 import { noteRetraction } from "./record/notes.js";
 import type { WriteRecord } from "./record/record.js";
 import { UNSIGNED } from "./record/rules.js";
-import type { Repeats } from "./repeat.js";
 import type { GroupParts } from "./session.js";
 import { never, pause, within } from "./timing.js";
 
@@ -30,11 +26,11 @@ export interface Outgoing {
   readonly content: Content | null;
   readonly position: bigint | null;
   /**
-   * `Unknown` if it may have landed where the user can no longer read. `Lost` if a declared loss took it: with `content` the
-   * user may send it again, and with none it was purged, overruled or forgotten. `OverQuota` if no wait would help.
+   * `Unknown` if it may be saved where the user can no longer read, or a declared loss may have taken it. `Lost` if one has:
+   * with `content` the user may send it again, and with none it was purged or forgotten. `OverQuota` if no wait would help.
    */
   readonly failure: Refusal | "Unknown" | "Lost" | "OverQuota" | null;
-  /** It is `Lost`, and nothing is amiss: it was purged or overruled, or has nothing left to do. */
+  /** It has failed, but nothing is amiss: it was purged, or has nothing left to do. */
   readonly isNeedless: boolean;
   /** The `header.author` of its commit, and of no other. */
   readonly authorHash: Hash;
@@ -57,7 +53,7 @@ function shown(item: Item): Outgoing[] {
   const { id, stream, authorHash, status } = item;
   const [content, isNeedless] = [
     isWaiting(item) || hasFailed(item) ? meant(item) : null,
-    status.kind === "Lost" && !hasFailed(item),
+    ["Lost", "Unknown"].includes(status.kind) && !hasFailed(item),
   ];
   const common = { id, stream, authorHash, content, position: null, failure: null, isNeedless };
   if (item.isPlain || status.kind === "Discarded") return [];
@@ -66,16 +62,8 @@ function shown(item: Item): Outgoing[] {
   return [{ ...common, status: "Failed", failure: status.kind === "Refused" ? status.refusal : status.kind }];
 }
 
-/** A refused repeat may have come before what it answers was back. */
-function mayBeSaidAgain({ status, kind, addressed }: Item): boolean {
-  return (
-    addressed !== null &&
-    (status.kind === "Refused" || (kind === "Message" && ["Lost", "Unknown", "Sent"].includes(status.kind)))
-  );
-}
-
 /** Whether `error` holds messages back, but neither removals nor a leave. */
-const lacksRoom = (error: unknown) => error instanceof OverQuota || error instanceof Full;
+const holdsMessages = (error: unknown) => [OverQuota, Full, LostRemovals].some((kind) => error instanceof kind);
 
 /** Lands each item once, and those of one stream in order. With a `Store` that holds across restarts too. */
 export class Outbox {
@@ -92,11 +80,7 @@ export class Outbox {
   private pause: AbortController | null = null;
 
   /** Use `Group.outbox`. */
-  constructor(
-    private readonly parts: GroupParts,
-    private readonly courier: Courier,
-    private readonly repeats: Repeats,
-  ) {
+  constructor(private readonly parts: GroupParts) {
     [this.saved, this.scope] = [parts.requester.record, new Scope(parts.requester, "Outbox")];
     this.saved.changed = () => this.changed();
   }
@@ -109,23 +93,15 @@ export class Outbox {
     if (!contentFits(content)) throw new RangeError("the content is beyond the protocol's limits");
     if (takesTurn(content) || tightensHistory(content))
       throw new RangeError("that content is signed for the stream as it is now, so `write` it");
-    const known = this.saved.get(id);
-    if (known && mayBeSaidAgain(known) && this.parts.requester.fates.mayBeLost(known))
-      this.saved.change(known, { status: { kind: "Waiting" } });
+    const [known, { user, directory, requester, erasures }] = [this.saved.get(id), this.parts];
+    if (known?.addressed && !isWaiting(known) && requester.fates.mayBeLost(known))
+      this.saved.change(known, requester.fates.judging("Waiting"));
     if (!known) {
-      const salt = stamped(randomHex(16), content, this.parts.requester.deadline());
-      const draft = signEntry(
-        this.parts.user.key,
-        this.parts.directory.group,
-        stream,
-        content,
-        UNSIGNED,
-        undefined,
-        salt,
-      );
+      const draft = signEntry(user.key, directory.group, stream, content, UNSIGNED);
       // A copy, which the caller cannot change and which is sure to load again.
       const addressed = decode(Addressed, encode(Addressed, draft));
       noteRetraction(this.saved, addressed.entry);
+      erasures.noteRetracted(addressed);
       this.saved.add(id, addressed);
     }
     this.wake();
@@ -185,7 +161,10 @@ export class Outbox {
     const [item, listed] = [this.saved.get(id), this.get(id)];
     if (!item || !listed || (listed.failure && !listed.content)) throw new NotSent(listed);
     if (listed.failure)
-      this.saved.change(item, { ...(listed.failure === "Unknown" ? unsigned(item) : {}), status: { kind: "Waiting" } });
+      this.saved.change(item, {
+        ...(listed.failure === "Unknown" ? unsigned(item) : {}),
+        ...this.parts.requester.fates.judging("Waiting"),
+      });
     this.wake();
     return this.parts.keeper.persist();
   }
@@ -194,6 +173,7 @@ export class Outbox {
   discard(id: string): Promise<void> {
     const item = this.saved.get(id);
     if (item) this.saved.change(item, DISCARDED);
+    this.hasten();
     return this.parts.keeper.persist();
   }
 
@@ -217,7 +197,7 @@ export class Outbox {
       .filter((it) => !it.isPlain && isWaiting(it) && [it.stream, directory.group].includes(stream));
     if (earlier.length === 0 || !this.isInUse || this.isClosed) return;
     const isDone = (it: Item) =>
-      this.saved.latest(it)?.status.kind !== "Waiting" || (lacksRoom(this.problem) && it.kind !== "Removal");
+      this.saved.latest(it)?.status.kind !== "Waiting" || (holdsMessages(this.problem) && it.kind !== "Removal");
     let stop = () => {};
     const done = new Promise<true>((resolve) => {
       stop = this.onChange(() => earlier.every(isDone) && resolve(true));
@@ -248,11 +228,11 @@ export class Outbox {
   }
 
   private async run(): Promise<void> {
-    const work = () => this.scope.work() + this.repeats.removals.work();
+    const work = () => this.scope.work() + this.parts.erasures.scope.work();
     for (let failures = 0; work() > 0 && this.isInUse && !this.isClosed; ) {
       this.pause = new AbortController();
       const waiting = this.saved.all().filter(isWaiting);
-      this.problem = await this.round(failures === 0).then(
+      this.problem = await this.round().then(
         () => null,
         (error: unknown) => error,
       );
@@ -264,15 +244,14 @@ export class Outbox {
     this.pause = null;
   }
 
-  private async round(isFirstTry: boolean): Promise<void> {
-    // A removal that is refused again wakes the outbox, which must still pause.
-    if (isFirstTry) await this.repeats.reviveRemovals();
-    await this.repeats.restoreRemovals();
+  private async round(): Promise<void> {
+    const { courier, erasures } = this.parts;
+    await erasures.repeat();
     try {
-      if (this.scope.work() > 0) await this.courier.round(this.scope);
+      if (this.scope.work() > 0) await courier.round(this.scope);
     } catch (error) {
       const passing = new Scope(this.parts.requester, "Passing");
-      if (lacksRoom(error) && passing.queues().size > 0) await this.courier.round(passing);
+      if (holdsMessages(error) && passing.queues().size > 0) await courier.round(passing);
       throw error;
     }
   }

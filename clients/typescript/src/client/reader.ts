@@ -30,7 +30,6 @@ import { furthest } from "./ledger.js";
 import { type Overlap, pagesOf } from "./pages.js";
 import { smaller } from "./progress.js";
 import { type Held, LEFT, RECEIPTS_MAX } from "./receipts.js";
-import { recallReturns } from "./record/notes.js";
 import type { Reply, Requester } from "./requester.js";
 import { heldIn, type SavedHeads } from "./saved.js";
 import { failedAs, type History, isAboutHeads, isBreak, sealWithout, Unsealed } from "./seals.js";
@@ -184,7 +183,6 @@ export class GroupReader {
     refused: readonly Hash[] = [],
   ): Promise<Won<Reply<Snapshot>>> {
     const won = await this.snapshotOf(opening, terms);
-    recallReturns(this.requester.record, won.value.chain.group, won.value.answer);
     const { answer, breaks } = won.value;
     const [wide] = answer.streams;
     // A join that this request has made can be only as late as its answer.

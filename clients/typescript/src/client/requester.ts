@@ -21,9 +21,10 @@ import type { Attempt, Terms, Won } from "./exchange.js";
 import { Ledger } from "./ledger.js";
 import { unlessProblem } from "./link.js";
 import { Losses } from "./losses.js";
-import { LIFETIME_S, stamped } from "./record/decisions.js";
+import { Erased } from "./record/erased.js";
 import { Fates } from "./record/fates.js";
 import type { Item } from "./record/item.js";
+import { LIFETIME_S } from "./record/kinds.js";
 import { noteReceipt, noteRefusal } from "./record/notes.js";
 import { WriteRecord } from "./record/record.js";
 import type { GroupRouter } from "./router.js";
@@ -56,6 +57,7 @@ export class Requester {
   readonly ledger = new Ledger();
   readonly losses = new Losses();
   readonly record = new WriteRecord();
+  readonly erased = new Erased();
   readonly fates: Fates = new Fates(this.record, this);
   readonly time = new AuthorityTime();
   /** Is told of each receipt for an entry of the user's. */
@@ -159,7 +161,7 @@ export class Requester {
       it.stream === stream && it.lastDeadline === usual && status.kind === "Refused" && status.refusal === "WrongTurn";
     const deadline = usual + Number(content.kind === "Leave" && this.record.all().some(isOutdated));
     const annex = { ...NO_ANNEX, turn, signer: key.signerOf(content, stream === group) };
-    return signEntry(key, group, stream, content, deadline, annex, salt ?? stamped(randomHex(16), content, deadline));
+    return signEntry(key, group, stream, content, deadline, annex, salt);
   }
 
   /**
@@ -206,7 +208,7 @@ export class Requester {
       };
       // A later tenure that answers a retry has the commit too.
       for (const { record } of new Set([tenure, chain.tenures[answer.statement.value.tenure] ?? tenure]))
-        noteReceipt(this.record, own, { ...place, record }, this.fates.isKept);
+        noteReceipt(this.record, own, { ...place, record });
       this.receipted(own.stream);
     }
     this.record.trim();

@@ -12,12 +12,12 @@ import { Silence } from "./corroboration.js";
 import { SavedLosses } from "./losses.js";
 import { Cursor, cursorAt } from "./progress.js";
 import { Held } from "./receipts.js";
+import { SavedErased } from "./record/erased.js";
 import { SavedRecord } from "./record/record.js";
 import { ReleasedLists, recordOf } from "./record/released.js";
 import { SavedTrail } from "./trail.js";
-import { Unsaved } from "./unsaved.js";
 
-const VERSION = 6;
+const VERSION = 7;
 const common = { group: Hash, chain: ChainPart, hints: list(Hint) };
 const held = { ...common, heads: list(Held), receipts: list(Held), cursors: list(pair(Hash, Cursor)) };
 const resumed = { ...held, isResumed: bool, left: list(pair(Hash, u64)) };
@@ -31,19 +31,16 @@ const proven = {
   silences: list(pair(Key, Silence)),
 };
 const numbered = { ...proven, left: list(pair(Hash, Cursor)), losses: SavedLosses };
-const Version6 = struct({
-  ...numbered,
-  record: SavedRecord,
-  markers: list(Marker),
-  trails: list(pair(Hash, SavedTrail)),
-  unsaved: Unsaved,
-});
+const recorded = { ...numbered, record: SavedRecord, markers: list(Marker), trails: list(pair(Hash, SavedTrail)) };
+const Version7 = struct({ ...recorded, erased: SavedErased });
+/** Written by release 0.6.0. */
+const Version6 = struct({ ...recorded, readers: list(pair(u32, u32)) });
 /** Written by release 0.5.0. */
 const Version5 = struct({ ...numbered, lists: ReleasedLists, markers: list(Marker) });
 /** Written by release 0.4.0. */
 export const Version4 = struct(proven);
 const NO_LOSSES: SavedLosses = { numberings: [], aside: [] };
-export type Saved = Omit<Infer<typeof Version6>, "unused">;
+export type Saved = Omit<Infer<typeof Version7>, "unused">;
 export type SavedHeads = Pick<Saved, "heads" | "receipts" | "own" | "statements">;
 const Version3 = struct(resumed);
 /** Written by releases 0.2.0 and 0.3.0. */
@@ -60,16 +57,17 @@ export function heldIn({ heads, receipts, own, statements }: SavedHeads): { head
 }
 
 export function writeSaved(saved: Saved): string {
-  return base64urlnopad.encode(encode(pair(u8, Version6), [VERSION, { ...saved, unused: 0 }]));
+  return base64urlnopad.encode(encode(pair(u8, Version7), [VERSION, { ...saved, unused: 0 }]));
 }
 
 export function readSaved(text: string): Saved {
   try {
     const bytes = base64urlnopad.decode(text.trim());
-    if (bytes[0] === VERSION) return decode(Version6, bytes.subarray(1));
+    if (bytes[0] === VERSION) return decode(Version7, bytes.subarray(1));
+    if (bytes[0] === 6) return { ...decode(Version6, bytes.subarray(1)), erased: [] };
     if (bytes[0] === 5) {
       const { lists, ...old } = decode(Version5, bytes.subarray(1));
-      return { ...old, record: recordOf(lists), trails: [], unsaved: [] };
+      return { ...old, record: recordOf(lists), trails: [], erased: [] };
     }
     if (bytes[0] === 4) return fromVersion4(decode(Version4, bytes.subarray(1)));
     if (bytes[0] === 3) return withoutStatements(decode(Version3, bytes.subarray(1)));
@@ -103,7 +101,7 @@ function fromVersion4(old: Infer<typeof Version4>): Saved {
     record: { items: [], madeWay: 0n },
     markers: [],
     trails: [],
-    unsaved: [],
+    erased: [],
   };
 }
 

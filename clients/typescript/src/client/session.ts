@@ -4,7 +4,7 @@ import type { Kind } from "../routing/step.js";
 import { isChannel } from "../rules/channels.js";
 import { shutOutBy } from "../rules/entry.js";
 import { LIMITS } from "../rules/limits.js";
-import { indexOf, lossOf, positionIn } from "../rules/positions.js";
+import { indexOf, positionIn } from "../rules/positions.js";
 import { isForwards, NO_END, newest, newestMessages, skips, windowRange } from "../rules/window.js";
 import type { Chain } from "../verify/chain.js";
 import { admitterOf, type Commit, headOfCommit, lastAfterCounted } from "../verify/slots.js";
@@ -14,8 +14,10 @@ import type { Addressed, Head } from "../wire/entries.js";
 import type { Frame } from "../wire/frames.js";
 import type { TailMode, Window } from "../wire/requests.js";
 import type { Hash } from "../wire/state.js";
+import type { Courier } from "./courier/courier.js";
 import type { GroupCursors, SessionCursors } from "./cursors.js";
 import type { Directory, User } from "./directory.js";
+import type { Erasures } from "./erasures.js";
 import { Blocked, Declined, Forked, Full, Incompatible, Refused, Unreachable } from "./errors.js";
 import type { Terms, Won } from "./exchange.js";
 import { LostRanges } from "./lost-ranges.js";
@@ -23,7 +25,6 @@ import { newestOf } from "./newest.js";
 import { OfferWatch } from "./offer-watch.js";
 import { type Cursor, cursorAfter, cursorAt, isDue, left, pageMode, renumbered } from "./progress.js";
 import type { GroupReader } from "./reader.js";
-import { noteCommits } from "./record/notes.js";
 import type { Reply, Requester } from "./requester.js";
 import { lacking, trimmed } from "./screens.js";
 import { SpotChecks } from "./spot-check.js";
@@ -62,10 +63,16 @@ export type Event =
   | { readonly kind: "StreamRemoved"; readonly stream: Hash }
   /**
    * The group has gone on from a copy, by a declared loss. Whatever this stream has delivered in `start..end`, if
-   * anything, is no longer part of it. `Group.lost()` lists the user's own. A session that was open across the loss
-   * leaves it out if the application was shown none.
+   * anything, is no longer part of it. `Group.lost()` lists the user's own. Every loss is told, even one that took
+   * nothing. Unless it `isCertain`, the user is out of the stream, and cannot learn which of those are saved.
    */
-  | { readonly kind: "Lost"; readonly stream: Hash; readonly start: bigint; readonly end: bigint }
+  | {
+      readonly kind: "Lost";
+      readonly stream: Hash;
+      readonly start: bigint;
+      readonly end: bigint;
+      readonly isCertain: boolean;
+    }
   /** The group has a new authority: `chain.current`. */
   | { readonly kind: "Handoff"; readonly chain: Chain }
   /** The authority cannot be reached, by the home's word or for a spot check, or can again. The tail stays open. */
@@ -96,6 +103,8 @@ export interface GroupParts {
   readonly reader: GroupReader;
   readonly cursors: GroupCursors;
   readonly keeper: Keeper;
+  readonly courier: Courier;
+  readonly erasures: Erasures;
   /** Is told that a session has reached the authority. */
   reached(): void;
   /** Has an outbox that is in use try at once. */
@@ -161,15 +170,7 @@ export class Follower {
     if (reader.tailing) throw new Error("this group already has an open session");
     view.signal?.throwIfAborted();
     this.cursors = parts.cursors.openSession();
-    this.lost = new LostRanges(
-      this.cursors,
-      parts.cursors,
-      // Only this session's last snapshot bounds what earlier runs were shown, since a store may be behind.
-      (stream, hole) =>
-        !this.followed.has(stream) ||
-        !parts.keeper.isBounded(lossOf(hole.start)) ||
-        parts.requester.losses.mayHold(stream, hole),
-    );
+    this.lost = new LostRanges(this.cursors, parts.cursors);
     this.mode = view.mode ?? "Full";
     this.screen = (this.mode === "Full" ? newest : newestMessages)(view.screen ?? 50);
     this.isNewestFirst = (view.newestFirst ?? false) && this.mode !== "Heads";
@@ -212,6 +213,7 @@ export class Follower {
     });
     this.opened = opened;
     this.parts.reached();
+    void this.parts.erasures.review(opened.value.answer);
     this.announcedTenure ??= opened.value.chain.current.number;
     if (this.round.signal.aborted) opened.hangUp();
     this.screens.clear();
@@ -286,7 +288,7 @@ export class Follower {
   }
 
   /** What `snapshot` shows to be lost of all that may have been delivered, and each stream that has newly lost a commit of the user's. */
-  private async *tellLost(snapshot: Snapshot, chain: Chain, breaks: number): AsyncGenerator<Event> {
+  private async *tellLost(snapshot: Snapshot, chain: Chain, breaks: number, isResumed: boolean): AsyncGenerator<Event> {
     const isFirst = breaks !== this.breaks;
     const own = isFirst ? this.parts.requester.fates.lost() : [];
     const untold = new Set(own.map(({ addressed }) => addressed.stream));
@@ -295,14 +297,13 @@ export class Follower {
     const hasLoss = breaks > 0 || chain.current.loss > 0 || this.lost.hasMetLoss;
     // A later copy may bring back what the application is about to drop. Only a state that has this loss would then deliver it again.
     if (hasLoss && isFirst) await this.parts.keeper.persist();
-    await this.parts.keeper.noteReading(chain.current.loss);
     [this.breaks, this.cursors.loss] = [breaks, chain.current.loss];
-    for (const lost of hasLoss ? this.lost.settle(snapshot, chain, isFirst) : []) {
+    for (const lost of hasLoss && isResumed ? this.lost.settle(snapshot, chain, isFirst) : []) {
       untold.delete(lost.stream);
       yield { kind: "Lost", ...lost };
     }
     if (hasLoss) this.cursors.confirmLosses();
-    for (const stream of untold) yield { kind: "Lost", stream, start: 0n, end: 0n };
+    for (const stream of untold) yield { kind: "Lost", stream, start: 0n, end: 0n, isCertain: true };
   }
 
   private async *handOver(events: AsyncIterable<Pending>): AsyncGenerator<Event, void> {
@@ -323,7 +324,7 @@ export class Follower {
         try {
           opened ??= yield* this.reopen(isAsked ? "Plain" : "Reopen");
           failures = 0;
-          const isWhole = yield* this.catchUp(opened.value, pageMode(this.mode, isResumed || opened !== first));
+          const isWhole = yield* this.catchUp(opened.value, isResumed || opened !== first);
           if (this.followed.size === 0) return;
           if (isWhole) yield* this.tail(opened);
           opened.end();
@@ -380,15 +381,15 @@ export class Follower {
   /** Returns false if a gap can no longer be read as the snapshot has it, so that a new one is needed. */
   private async *catchUp(
     { answer: snapshot, chain, breaks }: Reply<Snapshot>,
-    mode: TailMode,
+    isResumed: boolean,
   ): AsyncGenerator<Pending, boolean> {
-    const { cursors } = this;
+    const [{ cursors }, mode] = [this, pageMode(this.mode, isResumed)];
     this.spotChecks.settle();
     this.isSilent = false;
     yield* this.setUpstreamDown(false);
     // The group may have moved on since the snapshot, which must not look like going back.
     yield* this.announce(chain);
-    yield* this.tellLost(snapshot, chain, breaks);
+    yield* this.tellLost(snapshot, chain, breaks, isResumed);
     this.followed.clear();
     for (const { state } of snapshot.streams) this.followed.set(state.head.stream, state);
     for (const [stream] of cursors.saved().cursors) if (!this.followed.has(stream)) yield () => this.remove(stream);
@@ -491,8 +492,7 @@ export class Follower {
     const after = cursorAfter(before, mode, start, position + 1n, commits);
     this.cursors.move(stream, after);
     this.lost.delivered.set(stream, after.messages);
-    const { record, chain, breaks, fates } = this.parts.requester;
-    noteCommits(record, user, this.breaks === breaks ? chain : null, commits, fates.isKept);
+    if (this.parts.erasures.noteCommits(this.breaks, commits)) this.parts.erasures.repeat()?.catch(() => {});
     const isCounted = ({ header }: Commit) => header.class === "Message" || header.class === "Purge";
     const due = new Set(commits.filter((commit) => isDue(before, after, commit.position, isCounted(commit))));
     const isTold = ({ isSkippable, entry }: Commit) => !isSkippable || (entry && shutOutBy(entry));
@@ -574,7 +574,6 @@ export class Follower {
       ];
       this.followed.set(stream, state);
       reader.hold({ ...state.head, tenure: statement.value.tenure, statement }, from, commits);
-      if (commits.length > 0) await this.parts.keeper.noteReading(chain.current.loss);
       const removal = commits.find(({ entry }) => entry && shutOutBy(entry) === user.key.public);
       if (this.wouldSkip(stream, start)) return;
       if (removal) {

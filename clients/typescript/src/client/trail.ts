@@ -89,7 +89,12 @@ export class Trail implements SavedTrail {
     return lowest;
   }
 
-  hasMet({ start, end }: Range): boolean {
+  /** The position after the last that was delivered. */
+  get end(): bigint {
+    return (this.dates.at(-1)?.[0] ?? -1n) + 1n;
+  }
+
+  private hasMet({ start, end }: Range): boolean {
     return this.dates.some(([position]) => start <= position && position < end);
   }
 

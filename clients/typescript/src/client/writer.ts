@@ -15,6 +15,7 @@ import {
   errorForEntry,
   Full,
   Incompatible,
+  LostRemovals,
   NotMember,
   OutcomeUnknown,
   OverQuota,
@@ -25,11 +26,10 @@ import {
 import { lapsed } from "./lapses.js";
 import type { Outbox } from "./outbox.js";
 import { refuseLasting, survivors } from "./purges.js";
-import { epochOf, followsRemovals, mayNameEpoch, stamped } from "./record/decisions.js";
 import { unsigned } from "./record/item.js";
+import { epochOf, followsRemovals, mayNameEpoch } from "./record/kinds.js";
 import { noteLeaving, notePurge } from "./record/notes.js";
 import { isFinal, isSameContent } from "./record/rules.js";
-import type { Repeats } from "./repeat.js";
 import type { GroupParts } from "./session.js";
 import { never } from "./timing.js";
 import { Turns } from "./turns.js";
@@ -47,7 +47,6 @@ export class Writer {
 
   constructor(
     private readonly parts: GroupParts,
-    private readonly repeats: Repeats,
     private readonly outbox: Outbox,
   ) {
     const { timeLimitMs } = parts.user;
@@ -172,12 +171,7 @@ export class Writer {
     const { requester, reader } = this.parts;
     if (tightensHistory(content)) {
       const { state } = await reader.read(stream, newest(0), never());
-      return requester.signEntry(
-        stream,
-        content,
-        null,
-        stamped(saltNotBefore(state.tip.tree.size), content, requester.deadline()),
-      );
+      return requester.signEntry(stream, content, null, saltNotBefore(state.tip.tree.size));
     }
     // A new home gets no snapshot until the profile names it.
     const probe = (signal: AbortSignal) => (takesTurn(content) ? requester.learnTime(signal) : reader.probe(signal));
@@ -222,18 +216,20 @@ export class Writer {
   }
 
   private async send(entries: readonly Addressed[], signal: AbortSignal, limitMs: number): Promise<Result[]> {
-    const { requester, keeper } = this.parts;
+    const { requester, keeper, erasures } = this.parts;
     const own = entries.filter(({ entry }) => entry.author === requester.userKey);
     if (own.some(({ entry }) => followsRemovals(entry.content))) {
-      await this.repeats.reviveRemovals();
-      await this.repeats.restoreRemovals();
+      await erasures.repeat();
+      if (requester.fates.firstUndecided()) throw new LostRemovals();
     }
     const news = own.filter((it) => noteLeaving(requester.record, it, headPosition(this.parts, it.stream)));
+    for (const it of news) erasures.noteRetracted(it);
     requester.record.trim();
     // Nothing sends it again until it is stored, so a store that fails need not stop it.
     const isStored = news.length > 0 && keeper.store !== null;
     if (isStored) await keeper.persistRecord().catch(() => {});
     const results = await requester.submit(entries, { signal, limitMs }, true);
+    await erasures.notePurged(entries, results);
     // Only a write whose receipt is stored can be missed after a loss.
     if (isStored) await keeper.persistRecord().catch(() => {});
     return results;

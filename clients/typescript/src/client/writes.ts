@@ -12,7 +12,7 @@ import { Addressed } from "../wire/entries.js";
 import type { Refusal } from "../wire/frames.js";
 import type { Hash } from "../wire/state.js";
 import { Full, OverQuota, Unreachable } from "./errors.js";
-import { epochOf } from "./record/decisions.js";
+import { epochOf } from "./record/kinds.js";
 
 /** Requests under way, which is also how often the authority may have to check one entry. */
 const REQUESTS_MAX = 16;

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use guildhall_protocol::StreamId;
 
 use crate::Group;
-use crate::record::decisions::Kind;
+use crate::record::kinds::{Kind, follows_removals};
 use crate::record::rules::Fate;
 use crate::record::{Outgoing, Status};
 
@@ -24,8 +24,8 @@ pub(crate) enum Scope<'a> {
     Outbox,
     /// The outbox's removals that wait only behind messages, for which there is no room.
     Passing,
-    /// Those that a loss has taken, whichever way they were first sent.
-    Removals,
+    /// The purges and retractions that a loss has undone, whichever way they were first sent.
+    Erasures,
     /// One that the user has asked to repeat, and the outbox's creation of its circle.
     One(&'a Outgoing),
 }
@@ -51,20 +51,32 @@ impl Courier<'_> {
     fn is_unsure(&self) -> bool {
         let breaks = self.group.reader().breaks;
         let is_reviewed = self.group.writes().reviewed == Some(breaks);
-        !is_reviewed && self.has_unseen(|_| true)
+        let is_unsure = |item: &Outgoing, fate| match self.scope {
+            // Any lost removal holds writes up.
+            Scope::Erasures => {
+                item.kind == Kind::Removal && matches!(fate, Fate::Unseen | Fate::Doubtful)
+            }
+            _ => self.covers(item) && fate == Fate::Unseen,
+        };
+        !is_reviewed && self.has_any(is_unsure)
     }
 
-    fn has_unseen(&self, is_wanted: impl Fn(&Outgoing) -> bool) -> bool {
+    fn has_any(&self, is_wanted: impl Fn(&Outgoing, Fate) -> bool) -> bool {
         self.group.with_record(|record, sight| {
-            let mut own = record.all().iter().filter(|it| self.covers(it) && is_wanted(it));
-            own.any(|it| sight.fate(it).is_some_and(|it| it.0 == Fate::Unseen))
+            record
+                .all()
+                .iter()
+                .any(|it| sight.fate(it).is_some_and(|(fate, _)| is_wanted(it, fate)))
         })
     }
 
     fn covers(&self, item: &Outgoing) -> bool {
         match self.scope {
             Scope::Outbox => !item.is_plain,
-            Scope::Removals => item.kind == Kind::Removal && !item.landings.is_empty(),
+            Scope::Erasures => {
+                item.is_erasure()
+                    && (item.is_plain || item.judged.is_some() || !item.landings.is_empty())
+            }
             Scope::Passing => !item.is_plain && item.kind != Kind::Message,
             Scope::One(one) => {
                 let is_its_circle =
@@ -85,24 +97,45 @@ impl Courier<'_> {
         })
     }
 
-    /// Each stream's waiting items, unless its circle has yet to be made again.
+    /// Whether one of its items waits behind a lost removal.
+    pub fn is_held(&self) -> bool {
+        let first = self.group.with_record(|record, sight| record.first_undecided(sight));
+        let record = &self.group.writes().record;
+        first.is_some()
+            && record
+                .all()
+                .iter()
+                .any(|it| it.status == Status::Waiting && self.covers(it) && is_behind(it, first))
+    }
+
+    /// Each stream's waiting items, unless its circle has yet to be made again, or they are [held](Self::is_held).
     pub fn queues(&self) -> BTreeMap<StreamId, Vec<Arc<Outgoing>>> {
+        let first = self.group.with_record(|record, sight| record.first_undecided(sight));
         let (record, mut queues) = (&self.group.writes().record, BTreeMap::<_, Vec<_>>::new());
         let lost = record.lost_circles();
         for item in record.all().iter().filter(|it| it.status == Status::Waiting && self.covers(it))
         {
             if item.is_creation()
                 || item.is_plain
-                || matches!(self.scope, Scope::Removals)
+                || matches!(self.scope, Scope::Erasures)
                 || !lost.contains_key(&item.stream)
             {
                 queues.entry(item.stream).or_default().push(item.clone());
             }
         }
-        for queue in queues.values_mut().filter(|_| matches!(self.scope, Scope::Passing)) {
-            queue.truncate(queue.iter().take_while(|it| it.kind == Kind::Removal).count());
-        }
+        let may_go = |it: &&Arc<Outgoing>| match self.scope {
+            Scope::Passing => it.kind == Kind::Removal,
+            _ => !is_behind(it, first),
+        };
+        queues
+            .values_mut()
+            .for_each(|queue| queue.truncate(queue.iter().take_while(may_go).count()));
         queues.retain(|_, queue| !queue.is_empty());
         queues
     }
+}
+
+/// Whether `item` must wait for the lost removal with the number `first`.
+fn is_behind(item: &Outgoing, first: Option<u64>) -> bool {
+    first.is_some_and(|it| it < item.number) && item.meant().is_some_and(follows_removals)
 }

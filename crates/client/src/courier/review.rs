@@ -9,7 +9,7 @@ use guildhall_protocol::{Content, Hash, StreamId, Window};
 
 use super::Courier;
 use crate::read::open::Opener;
-use crate::record::decisions::Kind;
+use crate::record::kinds::Kind;
 use crate::record::rules::{Fate, Step};
 use crate::record::{Outgoing, Status};
 use crate::{Direction, Error};
@@ -61,7 +61,7 @@ impl Courier<'_> {
         };
         review.has_snapshot = true;
         group.writes().reviewed = Some(review.breaks);
-        self.due().iter().for_each(|it| self.take_up(it, &snapshot));
+        self.due().iter().for_each(|it| self.take_up(it));
         group.with_record(|record, sight| record.settle(sight));
         for (stream, mut queue) in self.queues() {
             queue.retain(|it| has_left(it));
@@ -74,23 +74,18 @@ impl Courier<'_> {
         Ok(review)
     }
 
-    /// Has a lost write wait again, unless only the user can say whether it should.
-    fn take_up(&self, item: &Arc<Outgoing>, snapshot: &VerifiedSnapshot) {
-        let is_in_doubt = match (item.kind, item.meant()) {
-            (_, None) => true,
-            (Kind::Message, _) => self.group.client().options().asks_before_repeating,
-            (_, Some(Content::Purge { .. } | Content::Retract { .. })) => false,
-            // What was decided meanwhile may lie below the user's floor.
-            _ => snapshot.stream(item.stream).is_some_and(|it| !shows(it, item.since)),
-        };
-        let judged = self.group.chain().map(|it| it.current().record);
-        let status = match self.group.with_record(|_, sight| sight.fate(item)) {
-            _ if !is_in_doubt => Status::Waiting,
-            Some((Fate::Doubtful, _)) => Status::Unknown,
-            _ => Status::Lost,
-        };
-        self.change(item, |it| {
-            (it.status, it.judged, it.is_told) = (status, judged, it.is_told && it.is_plain)
+    /// Has a lost erasure wait again. Any other write fails, unless the application has asked ahead.
+    fn take_up(&self, item: &Arc<Outgoing>) {
+        let is_asked = !self.group.client().options().asks_before_repeating;
+        self.group.with_record(|record, sight| {
+            let status = match sight.fate(item) {
+                _ if item.is_erasure() || is_asked && item.meant().is_some() => Status::Waiting,
+                Some((Fate::Doubtful, _)) => Status::Unknown,
+                _ => Status::Lost,
+            };
+            record.change(item, |it| {
+                (it.status, it.judged, it.is_told) = (status, sight.record(), false)
+            });
         });
     }
 
@@ -110,6 +105,7 @@ impl Courier<'_> {
         if breaks != group.reader().breaks {
             return Ok(());
         }
+        let asks = group.client().options().asks_before_repeating;
         group.with_record(|record, sight| {
             record.settle(sight);
             for sought in queue {
@@ -117,16 +113,23 @@ impl Courier<'_> {
                 let Some(item) = latest.filter(|it| it.signings == sought.signings) else {
                     continue;
                 };
-                if item.is_moot || item.meant().is_none() || record.may_be_overruled(&item) {
+                if item.is_moot || item.meant().is_none() {
+                    record.change(&item, |it| (it.status, it.is_moot) = (Status::Lost, true));
+                    continue;
+                }
+                // It may have landed, and the loss may have taken its purge too.
+                let epoch = sight.chain.map(|it| it.epoch());
+                let has_met_loss =
+                    item.unanswered.is_some() && item.epoch().is_some_and(|it| Some(it) != epoch);
+                if has_met_loss && asks && item.kind == Kind::Message && !sight.is_judged(&item) {
                     record.change(&item, |it| {
-                        it.overrule();
-                        if it.is_moot {
-                            it.status = Status::Lost;
-                        }
+                        (it.status, it.judged) = (Status::Unknown, sight.record())
                     });
                     continue;
                 }
                 let is_whole = match (&shown, item.meant()) {
+                    // To erase twice does no harm.
+                    _ if item.is_erasure() && item.judged.is_some() => true,
                     (Some(shown), _) => item.unanswered.is_none_or(|head| shows(shown, head)),
                     // Their turns keep these from landing twice.
                     (None, Some(Content::Join { .. } | Content::Accept)) => true,
@@ -151,7 +154,7 @@ impl Courier<'_> {
         Ok(())
     }
 
-    /// Shows the record each commit that may be one of `queue`, or may overrule one.
+    /// Shows the record each commit that may be one of `queue`, or may purge one.
     async fn read_for(
         &self,
         stream: StreamId,

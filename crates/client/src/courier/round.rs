@@ -48,8 +48,8 @@ impl Courier<'_> {
         let ready = self.batches(&review).concat();
         self.persist().await?;
         // What is signed for a new epoch stays here until the lost items are back ahead of it.
-        let removals = Self { scope: Scope::Removals, ..*self };
-        let is_behind = matches!(self.scope, Scope::Outbox | Scope::Passing) && removals.work() > 0;
+        let erasures = Self { scope: Scope::Erasures, ..*self };
+        let is_behind = matches!(self.scope, Scope::Outbox | Scope::Passing) && erasures.work() > 0;
         if is_behind || !self.due().is_empty() || review.breaks != group.reader().breaks {
             group.hasten_outbox();
             return Ok(Vec::new());
@@ -65,7 +65,7 @@ impl Courier<'_> {
         let sent: Vec<_> = stream::iter(sending).buffered(BATCHES_AT_ONCE).collect().await;
         self.persist().await?;
         let receipts = sent.into_iter().collect::<Result<Vec<_>, _>>()?.concat();
-        review.failure.map_or(Ok(receipts), Err)
+        review.failure.or(self.is_held().then_some(Error::LostRemovals)).map_or(Ok(receipts), Err)
     }
 
     /// Only the outbox saves read positions with its items.
@@ -146,7 +146,6 @@ impl Courier<'_> {
             }),
             Step::Fail => self.change(item, |it| {
                 it.status = Status::Refused(refusal);
-                it.is_told &= refusal == Refusal::NoSuchTarget;
                 // Those bytes could land if the user joined.
                 if refusal != Refusal::NotMember {
                     it.unsign();

@@ -6,7 +6,8 @@ use guildhall_protocol::{Addressed, Content, Entry, Refusal, StreamId, Time, Win
 
 use super::Courier;
 use crate::Error;
-use crate::record::decisions::{author_hash, may_name_epoch};
+use crate::record::kinds::{author_hash, may_name_epoch};
+use crate::record::rules::Fate;
 use crate::record::{Outgoing, Status};
 
 impl Courier<'_> {
@@ -35,8 +36,10 @@ impl Courier<'_> {
         let entry = match fitted {
             Ok(entry) => group.client().keyring().sign_entry(entry, group.id(), stream),
             Err(status) => {
-                let is_told = status == Status::Lost && (item.is_told || !item.is_plain);
-                self.change(item, |it| (it.status, it.is_told) = (status, is_told));
+                let judged = group.with_record(|_, sight| sight.record());
+                self.change(item, |it| {
+                    (it.status, it.judged, it.is_told) = (status, judged, status == Status::Lost)
+                });
                 return Ok(());
             }
         };
@@ -64,7 +67,9 @@ impl Courier<'_> {
         let (group, chain) = (self.group, self.group.chain());
         // The user is out. If they came back just now, it would overtake what may be lost.
         if !group.reader().heads.has(stream)
-            && self.has_unseen(|it| !it.is_plain && it.stream == stream)
+            && self.has_any(|it, fate| {
+                fate == Fate::Unseen && self.covers(it) && !it.is_plain && it.stream == stream
+            })
         {
             let is_member = group.reader().heads.has(group.id().stream());
             return Ok(Err(Status::Refused(if is_member {

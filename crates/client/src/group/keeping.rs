@@ -3,11 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use guildhall_protocol::{Positions, StreamId, loss_of};
-
-use crate::state::losses::Losses;
+use crate::group::Writes;
 use crate::state::store::{Kept, Store};
-use crate::state::unsaved::Unsaved;
 use crate::{Client, Error, Group, GroupState};
 
 fn storage(error: impl ToString) -> Error {
@@ -47,35 +44,24 @@ impl Group {
     }
 
     fn keep(&self, store: Arc<dyn Store>, base: Option<GroupState>) {
-        let (base, (served, calls, counted, shown)) = (base.into(), Default::default());
-        *self.0.kept.lock() = Some(Arc::new(Kept { store, base, served, calls, counted, shown }));
+        let (base, (served, calls)) = (base.into(), Default::default());
+        *self.0.kept.lock() = Some(Arc::new(Kept { store, base, served, calls }));
     }
 
     /// Adds what this process has learnt to what others may have stored meanwhile. It blocks. A
     /// failure changes nothing here, so the next call does the same work.
     pub fn persist(&self) -> Result<(), Error> {
-        self.persist_as(None, |_| self.state())
+        self.persist_as(|_| self.state())
     }
 
-    /// `cut` gives the state to store, from the one that was stored last. The process then counts as
-    /// `reading` on under that loss number.
-    fn persist_as(
-        &self,
-        reading: Option<u32>,
-        cut: impl Fn(&GroupState) -> GroupState,
-    ) -> Result<(), Error> {
+    /// `cut` gives the state to store, from the one that was stored last.
+    fn persist_as(&self, cut: impl Fn(&GroupState) -> GroupState) -> Result<(), Error> {
         let Some(kept) = self.0.kept.lock().clone() else { return Ok(()) };
         let (mut base, mut own) = (kept.base.lock(), None);
         let blank = GroupState::new(self.id(), 0, &[]);
-        // A failed update may have been kept. To stay counted is safe, and to be taken off twice is not.
-        let (counted, mut shown) = (kept.counted.lock().take(), None);
         let mut merge = |stored: Option<GroupState>| {
-            let mut unsaved = stored.as_ref().map(|it| it.unsaved.clone()).unwrap_or_default();
-            unsaved.recount(counted, reading);
             let base = base.as_ref().unwrap_or(&blank);
-            let Some(stored) = stored else {
-                return GroupState { unsaved, ..own.insert(cut(base)).clone() };
-            };
+            let Some(stored) = stored else { return own.insert(cut(base)).clone() };
             if stored.id != self.id() {
                 return stored;
             }
@@ -86,7 +72,8 @@ impl Group {
                 let _ = self.learn(&chain.part(0, stored.card.clone()), None);
             }
             let has_news = {
-                let record = &mut self.writes().record;
+                let Writes { record, erased, .. } = &mut *self.writes();
+                erased.merge(&stored.erased);
                 let before = record.clone();
                 record.merge(&stored.record, &base.record);
                 record.all() != before.all()
@@ -95,19 +82,12 @@ impl Group {
             if has_news {
                 self.hasten_outbox();
             }
-            let breaks = self.reader().breaks;
-            let mut state = GroupState { unsaved, ..own.insert(cut(base)).clone() };
+            let mut state = own.insert(cut(base)).clone();
             state.merge_since(base, stored);
-            let lost = Losses { aside: state.losses.aside.clone(), ..Losses::default() };
-            let mut others = state.unsaved.clone();
-            others.recount(reading, None);
-            shown = Some((breaks, others, lost));
             state
         };
         kept.store.update(&mut merge).map_err(storage)?;
         *base = Some(own.ok_or_else(|| storage("the store has another group"))?);
-        *kept.counted.lock() = reading;
-        *kept.shown.lock() = shown;
         Ok(())
     }
 
@@ -119,49 +99,10 @@ impl Group {
 
     /// Stores all but how far events were delivered, since the application may still be handling one.
     pub(crate) async fn persist_record(&self) -> Result<(), Error> {
-        self.persist_unread(None).await
-    }
-
-    /// Has the store know that the application is shown more than is saved. That takes one update
-    /// after each save. A store that fails stops no reader.
-    pub(crate) async fn note_reading(&self) {
-        let loss = self.chain().map(|it| it.current().loss);
-        let kept = self.0.kept.lock().clone();
-        if kept.is_some_and(|it| *it.counted.lock() != loss) && self.is_stored() {
-            let _ = self.persist_unread(loss).await;
-        }
-    }
-
-    /// After a loss, finds out what the store's other processes have been shown. If that fails, it may be anything.
-    pub(crate) async fn learn_shown(&self) {
-        let (kept, breaks) = (self.0.kept.lock().clone(), self.reader().breaks);
-        let is_known =
-            kept.is_none_or(|it| it.shown.lock().as_ref().is_some_and(|it| it.0 == breaks));
-        if !is_known && self.chain().is_some_and(|it| it.current().loss > 0) && self.is_stored() {
-            let _ = self.persist_record().await;
-        }
-    }
-
-    /// Whether any process of the application may have been shown a commit in `hole`, given a
-    /// snapshot of `stream` in this run, before the loss.
-    pub(crate) fn may_have_shown(&self, stream: StreamId, hole: &Positions) -> bool {
-        let may_have = |unsaved: &Unsaved, lost: &Losses| {
-            !unsaved.is_bounded(loss_of(hole.start)) || lost.may_hold(stream, hole)
-        };
-        let kept = self.0.kept.lock().clone();
-        let reader = self.reader();
-        let Some(kept) = kept else { return may_have(&Unsaved::default(), &reader.losses) };
-        let shown = kept.shown.lock();
-        shown.as_ref().is_none_or(|(breaks, unsaved, lost)| {
-            *breaks != reader.breaks || may_have(unsaved, lost)
-        })
-    }
-
-    async fn persist_unread(&self, reading: Option<u32>) -> Result<(), Error> {
         let Some(kept) = self.0.kept.lock().clone() else { return Ok(()) };
         let group = self.clone();
         let persist = move || {
-            group.persist_as(reading, |base| {
+            group.persist_as(|base| {
                 let mut state = GroupState { cursors: base.cursors.clone(), ..group.state() };
                 state.losses.trails.clone_from(&base.losses.trails);
                 for &(stream, position) in state.rewinds.iter().skip(base.rewinds.len()) {

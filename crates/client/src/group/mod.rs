@@ -13,7 +13,6 @@ mod writes;
 
 use std::sync::{Arc, Weak};
 
-use guildhall_protocol::verify::Commit;
 use guildhall_protocol::{GroupId, Hint, InviteLink};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
@@ -73,7 +72,7 @@ impl Group {
         let knowledge = Mutex::new(Knowledge {
             finder: Finder::new(&client, directory, state.silences),
             reader: Reader::new(state.heads.into(), state.cursors, state.losses, state.markers),
-            writes: Writes { record: state.record, ..Writes::default() },
+            writes: Writes { record: state.record, erased: state.erased, ..Writes::default() },
         });
         let (id, route) = (state.id, client.dispatcher().new_id());
         let (kept, probes, receipt_checks, repeats) = Default::default();
@@ -117,7 +116,7 @@ impl Group {
             record: writes.record.clone(),
             markers: markers.clone(),
             silences: sources.silences.clone(),
-            unsaved: Default::default(),
+            erased: writes.erased.clone(),
             rewinds: rewinds.clone(),
         }
     }
@@ -143,17 +142,6 @@ impl Group {
         let Knowledge { finder, reader, writes } = &mut *self.knowledge();
         let (chain, numberings) = (finder.directory.chain.as_deref(), &reader.losses.numberings);
         job(&mut writes.record, Sight { chain, numberings })
-    }
-
-    /// Shows the record `commits`, which were read after so many `breaks`.
-    pub(crate) fn note_commits(&self, breaks: u64, commits: &[Commit]) {
-        let Knowledge { finder, reader, writes } = &mut *self.knowledge();
-        let chain = finder.directory.chain.as_deref().filter(|_| reader.breaks == breaks);
-        writes.record.note_commits(
-            self.client().user(),
-            commits,
-            Sight { chain, numberings: &reader.losses.numberings },
-        );
     }
 
     pub(crate) fn repeats(&self) -> &Arc<Turns> {

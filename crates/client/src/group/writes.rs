@@ -10,13 +10,14 @@ use tokio::sync::{Notify, watch};
 
 use crate::Error;
 use crate::group::queue::Queue;
-use crate::record::Record;
+use crate::record::{Erased, Record};
 
 #[derive(Default)]
 pub(crate) struct Writes {
     /// Those whose callers wait for a verdict.
     pub ordered: Weak<Mutex<Queue>>,
     pub record: Record,
+    pub erased: Erased,
     /// The reader's breaks at the last review's snapshot.
     pub reviewed: Option<u64>,
     /// How far each lost write has been searched for: after how many breaks, where, and up to which position.

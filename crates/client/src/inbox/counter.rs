@@ -5,13 +5,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use guildhall_protocol::{Hash, Markers, Positions, StreamId, TailMode, Window};
+use guildhall_protocol::limits::PAGE_SLOTS_MAX;
+use guildhall_protocol::{Class, Hash, Markers, Positions, StreamId, TailMode, Time, Window};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::rules::{messages_before, of_others, unread_range};
+use super::rules::{
+    first_unread, last_own, marker_names, marking, messages_before, of_others, unread_range,
+};
 use super::{Shared, Unread};
-use crate::{Error, Event, Group, Session, View};
+use crate::{Direction, Error, Event, Group, GroupState, Session, View};
 
 /// How often a user who is out of a group asks whether another device has joined it. Outsiders have no tail.
 const RETURN_PERIOD: Duration = Duration::from_secs(60);
@@ -22,6 +25,8 @@ pub struct Counter {
     streams: BTreeMap<StreamId, Tally>,
     /// The root of the group's list of channels, and their names then.
     channels: (Hash, BTreeMap<StreamId, String>),
+    /// The number of the last loss that the group itself has been shown.
+    loss: u32,
 }
 
 #[derive(Default)]
@@ -29,15 +34,24 @@ struct Tally {
     name: String,
     /// A first unread position, and the messages before it.
     base: Option<(u64, u64)>,
+    /// The user's unread messages from other devices, and the position up to which they were looked for.
+    elsewhere: (BTreeMap<u64, Time>, u64),
 }
 
 impl Counter {
     pub(super) fn new(shared: Arc<Shared>, group: Group) -> Self {
-        Self { shared, group, streams: BTreeMap::new(), channels: (Hash::ZERO, BTreeMap::new()) }
+        Self {
+            shared,
+            group,
+            streams: BTreeMap::new(),
+            channels: (Hash::ZERO, BTreeMap::new()),
+            loss: 0,
+        }
     }
 
     pub async fn run(mut self) {
-        let copy = self.shared.client.restore(self.group.state());
+        let (record, erased) = Default::default();
+        let copy = self.shared.client.restore(GroupState { record, erased, ..self.group.state() });
         let mut acted = self.group.reader().acted.get_or_insert_default().subscribe();
         for failures in 1.. {
             copy.clear_cursors();
@@ -45,6 +59,7 @@ impl Counter {
             match self.follow(&copy, &mut acted).await {
                 Ok(()) => self.drop_streams(|_| true),
                 Err(Error::NotMember) => {
+                    self.pass_loss_on(&copy).await;
                     self.drop_streams(|_| true);
                     self.shared.board.lock().problems.remove(&copy.id());
                     let _ = timeout(RETURN_PERIOD, acted.changed()).await;
@@ -75,6 +90,7 @@ impl Counter {
             let is_renamed = self.name_channels(&mut session).await?;
             match event {
                 Some(Event::Snapshot(snapshot)) => {
+                    self.pass_loss_on(copy).await;
                     self.drop_streams(|id| snapshot.stream(id).is_none());
                     snapshot
                         .streams()
@@ -121,6 +137,19 @@ impl Counter {
         Ok(())
     }
 
+    /// Has the group itself meet a loss that its `copy` has, so that it repeats erasures and lists the rest.
+    async fn pass_loss_on(&mut self, copy: &Group) {
+        let GroupState { chain: Some(chain), card, .. } = copy.state() else { return };
+        if std::mem::replace(&mut self.loss, chain.current().loss) != self.loss {
+            // A failure leaves the rest to the group's next call.
+            let _ = self.group.learn(&chain.part(0, card), None);
+            let _ = self.group.snapshot().await;
+            let _ = self.group.persist_record().await;
+            // A user who is out has no other stream to be told by.
+            self.streams.entry(copy.id().stream()).or_default();
+        }
+    }
+
     async fn count(&mut self, session: &mut Session, stream: StreamId) -> Result<(), Error> {
         let Some((shown, follower)) =
             session.snapshot().stream(stream).zip(session.follower(stream))
@@ -128,11 +157,10 @@ impl Counter {
             return Ok(());
         };
         let (numbering, total) = (shown.numbering(), follower.tip().counts().less_purges());
-        let marked = {
-            let (shared, own) =
-                (self.shared.markers.borrow().of(stream), &mut self.group.reader().markers);
-            own.merge(&shared);
-            own.first_unread(stream)
+        let (marked, own_end) = {
+            let (shared, own) = (self.shared.markers.borrow(), &mut self.group.reader().markers);
+            marker_names(stream, numbering).into_iter().for_each(|it| own.merge(&shared.of(it)));
+            (first_unread(own, stream, numbering), own.first_unread(last_own(stream)))
         };
         // No commit of a channel is the user's admission.
         let admitted = shown.stored_member().joined.saturating_sub(stream.is_channel().into());
@@ -149,24 +177,53 @@ impl Counter {
             },
         };
         tally.base = (start <= end).then_some((start, before));
-        let own = self.group.writes().record.messages_in(stream);
-        let positions = own.keys().copied();
-        let count = of_others(total.saturating_sub(before), positions, start..end, numbering);
-        // The user's other devices cannot tell whose these are.
-        if count == 0 && total > before {
-            for (&position, &time) in own.range(..end).filter(|it| numbering.has(*it.0)) {
-                self.group.reader().markers.merge(&Markers::after(stream, position, time));
+        let mut own = self.group.writes().record.messages_in(stream);
+        // Headers do not show whose they are. So a marker follows the user's last, and up to there they are read.
+        let (found, searched) = &mut tally.elsewhere;
+        let unsearched = start.max(*searched)..own_end.min(end);
+        if !unsearched.is_empty() {
+            let pages =
+                copy.pages(stream, unsearched.clone(), Direction::Backwards, PAGE_SLOTS_MAX);
+            for commit in pages.of_messages().next().await?.unwrap_or_default() {
+                let is_own = commit.entry().is_some_and(|it| it.author == copy.client().user());
+                if is_own && commit.header().class == Class::Message {
+                    found.insert(commit.position(), commit.header().time);
+                }
             }
+            *searched = unsearched.end;
+        }
+        found.retain(|position, _| *position >= start);
+        own.extend(&*found);
+        let count =
+            of_others(total.saturating_sub(before), own.keys().copied(), start..end, numbering);
+        let last = own.range(start.min(end)..end).rfind(|it| numbering.has(*it.0));
+        let marker = match last {
+            Some((&position, &time)) if count == 0 => {
+                Some(marking(stream, numbering, position, time))
+            }
+            Some((&position, &time)) if position >= own_end => {
+                Some(Markers::after(last_own(stream), position, time))
+            }
+            _ => None,
+        };
+        if let Some(marker) = marker {
+            self.group.reader().markers.merge(&marker);
             self.shared.board.lock().is_synced = false;
         }
-        let (group, count) = (copy.id(), Some(count));
-        self.shared.tell(Unread { group, stream, name: tally.name.clone(), count });
+        let (group, count, loss) = (copy.id(), Some(count), self.loss);
+        self.shared.tell(Unread { group, stream, name: tally.name.clone(), count, loss });
         Ok(())
     }
 
     fn drop_streams(&mut self, is_left: impl Fn(StreamId) -> bool) {
         for (stream, Tally { name, .. }) in self.streams.extract_if(.., |id, _| is_left(*id)) {
-            self.shared.tell(Unread { group: self.group.id(), stream, name, count: None });
+            self.shared.tell(Unread {
+                group: self.group.id(),
+                stream,
+                name,
+                count: None,
+                loss: self.loss,
+            });
         }
     }
 }

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use futures::future::RemoteHandle;
 use guildhall_protocol::verify::{Commit, Lie};
-use guildhall_protocol::{Deposit, Frame, GroupId, Markers, Request, SealedMarkers, StreamId};
+use guildhall_protocol::{
+    Deposit, Frame, GroupId, Header, Markers, Request, SealedMarkers, StreamId,
+};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
@@ -31,6 +33,8 @@ pub struct Unread {
     pub name: String,
     /// Others' messages after the marker and the user's admission. `None` once they are out of it.
     pub count: Option<u64>,
+    /// The number of the group's last declared loss, or 0. When it changes, go through [`Group::lost`].
+    pub loss: u32,
 }
 
 /// Follows the heads of many groups. Through a home they share its connection. It moves no cursor.
@@ -71,7 +75,7 @@ impl Client {
 }
 
 impl Inbox {
-    /// Each stream's count once, and then whenever it or its name changes. Safe to cancel.
+    /// Each stream's count once, and then whenever it, its name or its loss changes. Safe to cancel.
     pub async fn next(&self) -> Unread {
         loop {
             if let Some((_, unread)) = self.shared.board.lock().untold.pop_first() {
@@ -83,10 +87,11 @@ impl Inbox {
 
     /// Notes that the user has read its stream up to `commit`. A marker never moves back.
     pub fn mark_read(&self, group: GroupId, commit: &Commit) {
-        let marker =
-            Markers::after(commit.header().stream, commit.position(), commit.header().time);
+        let Header { stream, time, .. } = *commit.header();
         for group in self.shared.groups.iter().filter(|it| it.id() == group) {
-            group.reader().markers.merge(&marker);
+            let reader = &mut *group.reader();
+            let numbering = reader.losses.numbering(stream);
+            reader.markers.merge(&rules::marking(stream, &numbering, commit.position(), time));
         }
         self.shared.board.lock().is_synced = false;
         self.shared.markers.send_modify(|_| {});

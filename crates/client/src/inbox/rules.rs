@@ -1,6 +1,46 @@
 //! How a stream's unread messages are counted. `vectors/unread.json` holds both clients to this.
 
-use guildhall_protocol::{Class, Counts, Numbering, Positions};
+use guildhall_protocol::{Class, Counts, Markers, Numbering, Positions, StreamId, Time, loss_of};
+
+/// How many of a stream's last runs between losses get a marker of their own.
+const RUNS_MARKED: usize = 3;
+
+/// The name of one more marker of `stream`. That with `tag` 1 follows the user's last own message.
+/// That with 2 more than a loss number says how far the positions with that number are read.
+fn alias(mut stream: StreamId, tag: u32) -> StreamId {
+    stream.0.iter_mut().zip(tag.to_be_bytes()).for_each(|(byte, it)| *byte ^= it);
+    stream
+}
+
+pub fn last_own(stream: StreamId) -> StreamId {
+    alias(stream, 1)
+}
+
+/// The names of all the markers that a count in `stream` needs.
+pub fn marker_names(stream: StreamId, numbering: &Numbering) -> Vec<StreamId> {
+    let runs = numbering.survivors(0..u64::MAX).map(|it| alias(stream, loss_of(it.start) + 2));
+    runs.chain([stream, last_own(stream)]).collect()
+}
+
+/// The markers of a user who has read the commit with this `position` and `time`. A later copy can bring
+/// commits back below it, so after a loss each run of positions has a marker too.
+pub fn marking(stream: StreamId, numbering: &Numbering, position: u64, time: Time) -> Markers {
+    let mut markers = Markers::after(stream, position, time);
+    let runs =
+        Vec::from_iter(numbering.survivors(0..position + 1).filter(|_| !numbering.is_plain()));
+    for run in runs.iter().rev().take(RUNS_MARKED) {
+        markers.merge(&Markers::after(alias(stream, loss_of(run.start) + 2), run.end - 1, time));
+    }
+    markers
+}
+
+/// By the furthest marker whose run the stream still has.
+pub fn first_unread(markers: &Markers, stream: StreamId, numbering: &Numbering) -> u64 {
+    let furthest = markers.first_unread(stream);
+    let numbers = Vec::from_iter(numbering.survivors(0..u64::MAX).map(|it| loss_of(it.start)));
+    let runs = numbers.iter().map(|it| markers.first_unread(alias(stream, it + 2)));
+    runs.max().filter(|it| *it > 0 && !numbers.contains(&loss_of(furthest))).unwrap_or(furthest)
+}
 
 /// The positions from the marker on, and after the user's admission at the index `joined`.
 pub fn unread_range(numbering: &Numbering, marker: u64, joined: u64, size: u64) -> Positions {

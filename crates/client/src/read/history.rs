@@ -222,9 +222,6 @@ impl Group {
             let indexes = self.reader().losses.numbering(stream).window(window);
             let reading = self.read_indexes(stream, indexes).await?;
             if reading.stream.numbering().window(window) == indexes {
-                if !reading.page.is_empty() {
-                    self.note_reading().await;
-                }
                 return Ok(reading);
             }
         }
@@ -351,7 +348,6 @@ impl Group {
         let (numbering, readable) = (shown.numbering().clone(), shown.indexes());
         let [start, end] = [positions.start, positions.end].map(|it| numbering.index(it));
         self.check_floor(&shown, &[], start).await?;
-        self.note_reading().await;
         let (start, end) = (start.max(readable.start), end.min(readable.end));
         let (source, tasks) = (Export { stream, numbering, convert }, tasks.clamp(1, READS_MAX));
         Ok(read_ahead::pages(self.clone(), source, start..end, tasks))

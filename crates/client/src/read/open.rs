@@ -329,8 +329,7 @@ impl Question for Opener {
             return Err(setback);
         };
         let snapshot = anchors.check(group, verifier, &ask, statement.into(), &streams)?;
-        group
-            .with_record(|record, sight| record.note_joins(verifier.chain, sent, &snapshot, sight));
+        group.writes().record.note_joins(verifier.chain, sent, &snapshot);
         let verdicts = sent.iter().zip(snapshot.refusals());
         let mended = verdicts.filter_map(|(join, refusal)| self.note_verdict(group, join, refusal));
         match (Vec::from_iter(mended).first(), self.refusal(&snapshot)) {

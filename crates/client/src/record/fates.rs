@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use guildhall_protocol::{Chain, Content, Numbering, Refusal, StreamId, Time};
+use guildhall_protocol::{Chain, Hash, Numbering, Refusal, StreamId, Time};
 
-use super::decisions::Kind;
 use super::item::{Landing, Outgoing, Status};
+use super::kinds::Kind;
 use super::list::Record;
 use super::rules::Fate;
 
@@ -27,17 +27,26 @@ impl Sight<'_> {
         Fate::of(chain.has(record), survives, since.filter_map(|it| it.copied).any(|it| it <= time))
     }
 
+    /// What began the present tenure.
+    pub fn record(self) -> Option<Hash> {
+        self.chain.map(|it| it.current().record)
+    }
+
     /// The best of its landings, if it has any.
     pub fn fate(self, item: &Outgoing) -> Option<(Fate, Landing)> {
         item.landings.iter().map(|it| (self.fate_of(*it), *it)).max()
     }
 
-    pub fn is_kept(self, item: &Outgoing) -> bool {
-        self.fate(item).is_some_and(|it| it.0 == Fate::Kept)
-    }
-
+    /// Whether a loss may have taken its commits, or a message that had left for one and got no answer.
     pub fn may_be_lost(self, item: &Outgoing) -> bool {
-        item.status != Status::Discarded && self.fate(item).is_some_and(|it| it.0.may_be_lost())
+        match self.fate(item) {
+            Some((fate, _)) => fate.may_be_lost() && item.status != Status::Discarded,
+            None => {
+                item.kind == Kind::Message
+                    && item.status == Status::Unknown
+                    && item.judged.is_some()
+            }
+        }
     }
 
     /// Whether it has been taken up since the last loss.
@@ -46,14 +55,16 @@ impl Sight<'_> {
     }
 
     /// Whether a loss may have taken it, and it has not been taken up since. Each loss may bring
-    /// back what a removal was about, whatever came of it after the last.
+    /// back what an erasure was about, even one that had found nothing to erase.
     pub fn is_due(self, item: &Outgoing) -> bool {
-        self.may_be_lost(item)
-            && match item.status {
-                Status::Waiting => false,
-                Status::Sent { .. } => true,
-                _ => item.kind == Kind::Removal && !self.is_judged(item),
+        match item.status {
+            Status::Waiting => false,
+            Status::Sent { .. } => self.may_be_lost(item),
+            status => {
+                let is_owed = status == Status::Lost || self.may_be_lost(item);
+                is_owed && item.is_erasure() && !self.is_judged(item)
             }
+        }
     }
 }
 
@@ -77,25 +88,38 @@ impl Record {
         all.filter(|it| it.stream == stream).map(|it| (it.position, it.time)).collect()
     }
 
-    /// Each stream's lost removals whose repeat has failed for want of another lost commit.
-    pub fn thwarted(&self, sight: Sight<'_>) -> BTreeMap<StreamId, Vec<Arc<Outgoing>>> {
-        let mut all = BTreeMap::<_, Vec<_>>::new();
-        for item in self.all().iter().filter(|it| it.kind == Kind::Removal) {
-            let may_pass = match item.status {
-                Status::Refused(Refusal::NoSuchTarget) => {
-                    matches!(item.meant(), Some(Content::Kick { .. }))
+    /// The erasures in `stream` whose repeat has failed for want of the user's place or role.
+    pub fn thwarted(&self, stream: StreamId, sight: Sight<'_>) -> Vec<Arc<Outgoing>> {
+        use Refusal::*;
+        let is_thwarted = |it: &&Arc<Outgoing>| {
+            matches!(
+                it.status,
+                Status::Refused(NotAllowed | Guarded | NoAccess | NotMember) | Status::Unknown
+            ) && it.stream == stream
+                && it.is_erasure()
+                && sight.may_be_lost(it)
+        };
+        self.all().iter().filter(is_thwarted).cloned().collect()
+    }
+
+    /// The number of the first lost ban, kick or revocation that has been neither tried again nor
+    /// dismissed. Whoever it shut out could read the writes behind it.
+    pub fn first_undecided(&self, sight: Sight<'_>) -> Option<u64> {
+        let is_undecided = |it: &&Arc<Outgoing>| {
+            let is_open = match it.status {
+                Status::Sent { .. } | Status::Lost | Status::Unknown | Status::Waiting => {
+                    !it.is_moot
                 }
-                Status::Refused(
-                    Refusal::NotAllowed | Refusal::Guarded | Refusal::NoAccess | Refusal::NotMember,
-                )
-                | Status::Unknown => item.meant().is_some(),
-                _ => false,
+                Status::Refused(_) | Status::OverQuota(_) => !sight.is_judged(it),
+                Status::Discarded => false,
             };
-            if may_pass && !item.is_moot && sight.may_be_lost(item) {
-                all.entry(item.stream).or_default().push(item.clone());
-            }
-        }
-        all
+            it.kind == Kind::Removal
+                && is_open
+                && it.meant().is_some()
+                && !it.is_erasure()
+                && sight.fate(it).is_some_and(|it| it.0 == Fate::Lost)
+        };
+        self.all().iter().find(is_undecided).map(|it| it.number)
     }
 
     pub fn had_wrong_turn(&self, stream: StreamId, deadline: Time) -> bool {

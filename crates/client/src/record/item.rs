@@ -1,9 +1,11 @@
 //! One write of the user's, from its first signing to its last landing.
 
-use guildhall_protocol::{Addressed, Content, Hash, Quota, Refusal, Setting, StreamId, Time};
+use guildhall_protocol::{
+    Addressed, Class, Content, Hash, Quota, Refusal, Setting, StreamId, Time,
+};
 use serde::{Deserialize, Serialize};
 
-use super::decisions::Kind;
+use super::kinds::Kind;
 
 /// The deadline of an entry of which no signed copy can land.
 pub(crate) const UNSIGNED: Time = 0;
@@ -22,10 +24,10 @@ pub enum Status {
     },
     /// The authority signed a no.
     Refused(Refusal),
-    /// It may have landed where the user can no longer read.
+    /// It may be saved where the user can no longer read, or a declared loss may have taken it.
     Unknown,
     /// A declared loss took it. If it has [content](Outgoing::content), the user may send it again.
-    /// If not, it was purged, overruled or forgotten, or has nothing left to do.
+    /// If not, it was purged or forgotten, or has nothing left to do.
     Lost,
     /// The application has given it up.
     Discarded,
@@ -74,9 +76,9 @@ pub struct Outgoing {
     pub(crate) intent: Option<Content>,
     /// Ascending. It is lost only if all are.
     pub(crate) landings: Vec<Landing>,
-    /// Its text was purged, or a later decision overrules it. It is never sent again.
+    /// Its text was purged, or it ended with a replaced key. It is never sent again.
     pub(crate) is_moot: bool,
-    /// What began the tenure in which it was last taken up as lost.
+    /// What began the tenure in which it was last taken up as lost, or asked for again.
     pub(crate) judged: Option<Hash>,
     /// The user has been told that it needs no repeat after this loss.
     pub(crate) is_told: bool,
@@ -84,7 +86,7 @@ pub struct Outgoing {
 
 impl Outgoing {
     pub(crate) fn new(id: Option<&str>, addressed: Addressed) -> Self {
-        let author_hash = super::decisions::author_hash(&addressed.entry);
+        let author_hash = super::kinds::author_hash(&addressed.entry);
         Self {
             id: id.map_or_else(|| author_hash.to_string(), Into::into),
             stream: addressed.stream,
@@ -134,6 +136,11 @@ impl Outgoing {
         matches!(self.meant(), Some(Content::Create { .. }))
     }
 
+    /// Whether it is a purge or a retraction. Nothing reverses those, so they are repeated unasked.
+    pub(crate) fn is_erasure(&self) -> bool {
+        self.meant().is_some_and(|it| it.class() == Class::Purge)
+    }
+
     /// Whether it waits for the application to retry or discard it.
     pub(crate) fn has_failed(&self) -> bool {
         let is_fine =
@@ -165,17 +172,6 @@ impl Outgoing {
         (self.addressed, self.intent) = (None, None);
     }
 
-    /// A ban that was lifted has still put its user out.
-    pub(crate) fn overrule(&mut self) {
-        match self.addressed.as_mut().map(|it| &mut it.entry.content) {
-            Some(content) if let Content::Ban { user } = *content => {
-                *content = Content::Kick { user };
-                self.unsign();
-            }
-            _ => self.is_moot = true,
-        }
-    }
-
     /// A join loses only its name.
     pub(crate) fn withdraw(&mut self) {
         if let Some(Addressed { entry, .. }) = &mut self.addressed
@@ -186,6 +182,11 @@ impl Outgoing {
         }
         self.is_moot = true;
         self.forget_content();
+    }
+
+    /// Has it wait again by its user's wish, in the tenure that `record` began.
+    pub(crate) fn ask_again(&mut self, record: Option<Hash>) {
+        (self.status, self.judged, self.is_told) = (Status::Waiting, record, false);
     }
 
     pub(crate) fn discard(&mut self) {

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use guildhall_protocol::{Addressed, Content, Entry, Hash};
 use serde::{Deserialize, Serialize};
 
-use super::decisions::Kind;
 use super::item::{Outgoing, Status};
+use super::kinds::Kind;
 
 /// How many of its last ids an outbox remembers. As many items may wait, and as many have failed.
 pub const OUTBOX_ITEMS_MAX: usize = 1024;
@@ -118,11 +118,15 @@ impl Record {
         let (mut used, mut ids) = ([(0, 0); 4], 0);
         let mut stays = |item: &mut Arc<Outgoing>| {
             ids += usize::from(!item.is_plain);
-            if !item.is_plain && (item.status == Status::Waiting || item.has_failed()) {
+            let is_erasing = item.status == Status::Waiting && item.is_erasure();
+            if is_erasing || !item.is_plain && (item.status == Status::Waiting || item.has_failed())
+            {
                 return true;
             }
             let (room, most) = match item.kind {
-                _ if item.landings.is_empty() => (&mut used[3], KEPT_MAX),
+                _ if item.landings.is_empty() && item.status != Status::Lost => {
+                    (&mut used[3], KEPT_MAX)
+                }
                 Kind::Removal => (&mut used[item.kind as usize], KEPT_REMOVALS_MAX),
                 kind => (&mut used[kind as usize], KEPT_MAX),
             };

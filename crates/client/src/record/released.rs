@@ -3,8 +3,8 @@
 use guildhall_protocol::{Addressed, Hash, StreamId, Time};
 use serde::Deserialize;
 
-use super::decisions::{Kind, author_hash};
 use super::item::{Landing, Outgoing, Status};
+use super::kinds::{Kind, author_hash};
 use super::list::Record;
 
 #[derive(Deserialize)]
@@ -86,7 +86,6 @@ pub(crate) fn record(own: &[Own], outbox: Vec<Item>) -> Record {
         let at = hashes.iter().position(|it| *it == item.author_hash);
         record.push(item.with(at.map(|at| &own[at])));
     }
-    let sight = super::Sight { chain: None, numberings: &Default::default() };
-    own.iter().for_each(|it| record.note_receipt(&it.addressed, it.landing(), sight));
+    own.iter().for_each(|it| record.note_receipt(&it.addressed, it.landing()));
     record
 }

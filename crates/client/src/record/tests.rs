@@ -1,10 +1,8 @@
 use guildhall_protocol::{
-    Addressed, Content, Entry, InviteTerms, PublicKey, Role, Rule, SecretKey, Setting, StreamId,
-    Tag, decode, encode, hash,
+    Addressed, Content, Entry, SecretKey, StreamId, Tag, decode, encode, hash,
 };
 use serde_json::{Value, from_str, json};
 
-use super::decisions::{is_later, overrules};
 use super::rules::{Fate, Step, batch_length};
 use super::{Outgoing, Record, Status};
 
@@ -72,48 +70,5 @@ fn the_merges_are_those_of_the_vectors() {
             Outgoing { signings, changes, since, ..item((String::new(), 0, status)) }
         });
         assert_eq!(ours.merged(&stored).since == 1, it["outranks"], "{it}");
-    }
-}
-
-/// A kind, and the letter of the user, invite or key that it names.
-fn content(words: &str) -> Content {
-    let (kind, name) = words.split_once(' ').unwrap_or((words, "a"));
-    let user @ key = PublicKey([name.as_bytes()[0]; 32]);
-    match kind {
-        "Ban" => Content::Ban { user },
-        "Unban" => Content::Unban { user },
-        "Kick" => Content::Kick { user },
-        "Offer" => Content::Offer { user },
-        "Promote" => Content::SetRole { user, role: Role::Moderator },
-        "Demote" => Content::SetRole { user, role: Role::Member },
-        "Invite" => Content::Invite { key, terms: InviteTerms { expires: 0, uses: None } },
-        "Revoke" => Content::Revoke { key },
-        "Pause" => Content::PauseInvite { key, is_paused: true },
-        "Topic" => Content::Set(Setting::Topic(String::new())),
-        "Key" => Content::Set(Setting::Key { name: name.into(), value: None }),
-        "ReadOnly" => Rule::ReadOnly(true).into(),
-        "Closed" => Rule::Closed(true).into(),
-        "SetName" => Content::SetName(String::new()),
-        "SetHome" => Content::SetHome(None),
-        bare => read(&json!(bare)),
-    }
-}
-
-#[test]
-fn the_later_decisions_are_those_of_the_vectors() {
-    for it in cases("decisions") {
-        let [earlier, later, by] =
-            ["earlier", "later", "by"].map(|name| it[name].as_str().unwrap());
-        let (author, by) = (PublicKey([b'a'; 32]), PublicKey([by.as_bytes()[0]; 32]));
-        assert_eq!(
-            overrules((by, &content(later)), (author, &content(earlier))),
-            it["overrules"],
-            "{it}"
-        );
-    }
-    for it in cases("stamps") {
-        let salt = u128::from_str_radix(it["salt"].as_str().unwrap(), 16).unwrap().to_be_bytes();
-        let first = (read(&it["first"]), read(&it["time"]));
-        assert_eq!(is_later(read(&it["position"]), &salt, first), it["later"], "{it}");
     }
 }

@@ -109,9 +109,12 @@ impl Delivery {
         self.cursors.progress(stream).position().map_or(0, |it| it.messages)
     }
 
-    /// The same for each stream that is read.
+    /// The same for each stream that is read, also if a loss that is untold has set its cursor back.
     pub fn ends(&self) -> BTreeMap<StreamId, u64> {
-        self.cursors.known().filter(|it| self.reads(*it)).map(|it| (it, self.end(it))).collect()
+        let untold =
+            |it| self.trails.get(&it).filter(|it| it.loss != self.loss).map_or(0, Trail::end);
+        let read = self.cursors.known().filter(|it| self.reads(*it));
+        read.map(|it| (it, self.end(it).max(untold(it)))).collect()
     }
 
     /// The next position that is wanted of each stream.
@@ -235,10 +238,6 @@ impl Delivery {
 
     pub fn is_loss_next(&self) -> bool {
         matches!(self.events.front(), Some((Event::Lost { .. }, _)))
-    }
-
-    pub fn are_commits_next(&self) -> bool {
-        matches!(self.events.front(), Some((Event::Commits { commits, .. } | Event::Newest { commits, .. }, _)) if !commits.is_empty())
     }
 
     /// The next event, which the session's own cursors pass.

@@ -47,9 +47,7 @@ pub enum Event {
     StreamRemoved(StreamId),
     /// The group has gone on from a copy, by a declared loss. Whatever this stream has delivered at
     /// `positions`, if anything, is no longer part of it. [`crate::Group::lost`] lists the user's own.
-    /// A session that was open across the loss leaves it out if the application was shown none.
-    /// In a stream that the user is out of, the range may start early. What has survived of it comes
-    /// again if they may read it once more.
+    /// Every loss is told, even one that took nothing. See also [`crate::Session::is_loss_certain`].
     Lost {
         /// The stream.
         stream: StreamId,

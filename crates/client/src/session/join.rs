@@ -85,9 +85,13 @@ impl Group {
         self.start(view, None, Vec::new()).await
     }
 
-    /// The current state of all the user's streams, with no commits.
+    /// The current state of all the user's streams, with no commits. If it shows a loss, the user's
+    /// purges and retractions are repeated before it returns.
     pub async fn snapshot(&self) -> Result<VerifiedSnapshot, Error> {
         let (snapshot, _) = Opener::bare().snapshot(self).await?;
+        if self.has_met_loss() {
+            self.review_erasures(&snapshot).await;
+        }
         self.hasten_outbox();
         if snapshot.streams().is_empty() { Err(Error::NotMember) } else { Ok(snapshot) }
     }

@@ -2,25 +2,31 @@
 
 use std::collections::BTreeSet;
 
-use guildhall_protocol::verify::{VerifiedSnapshot, VerifiedStream};
+use guildhall_protocol::verify::VerifiedStream;
 use guildhall_protocol::{Positions, StreamId, index_of};
 
 use crate::state::trail::copies;
 use crate::{Cursor, Event, Session};
 
 impl Session {
+    /// For an [`Event::Lost`] that was just taken. If not, the user is out of `stream`, and cannot learn
+    /// which of those positions are saved. What is comes again if they may read it once more.
+    pub fn is_loss_certain(&self, stream: StreamId) -> bool {
+        self.snapshot.stream(stream).is_some()
+    }
+
     /// Goes before a new snapshot's events. Tells what is lost of all that may have been delivered,
     /// and, if the snapshot `is_first` since a loss, each stream that has lost a commit of the user's.
-    /// Only the session's snapshot `before` bounds what earlier runs were shown, since a store may be behind.
-    pub(super) fn tell_lost(&mut self, is_first: bool, before: Option<&VerifiedSnapshot>) {
+    pub(super) fn tell_lost(&mut self, is_first: bool) {
         let Some(chain) = self.group.chain() else { return };
-        let (snapshot, ends) = (self.snapshot.clone(), self.delivery.ends());
+        let snapshot = self.snapshot.clone();
         let own = if is_first { self.group.lost() } else { Vec::new() };
         let mut lost = Vec::new();
         // A snapshot from before the latest loss would move a cursor that it has set back.
         let is_current = !self.has_crossed_loss();
         let loss = chain.tenure(snapshot.statement().value.tenure).map_or(0, |it| it.loss);
         self.delivery.loss = loss;
+        let ends = self.delivery.ends();
         let is_plain = ends.values().all(|end| index_of(*end) == *end)
             && self.delivery.trails.values().all(|it| it.loss == 0);
         if chain.current().loss > 0 || self.breaks > 0 || !is_plain {
@@ -36,14 +42,6 @@ impl Session {
                 let mut ranges = Vec::new();
                 if is_first || next < end || !self.cursors.contains_key(&stream) {
                     ranges = shown.numbering().lost_since(next, end);
-                    let trail = self.delivery.trails.get(&stream);
-                    ranges.retain(|it| {
-                        next < end
-                            || it.start < end
-                            || before.is_none_or(|it| it.stream(stream).is_none())
-                            || trail.is_some_and(|trail| trail.has_met(it))
-                            || self.group.may_have_shown(stream, it)
-                    });
                 }
                 if is_current {
                     // What is told of a cursor that was set back has no end.
@@ -59,7 +57,8 @@ impl Session {
         }
         let mut untold = BTreeSet::from_iter(own.iter().map(|it| it.addressed.stream));
         untold.retain(|stream| lost.iter().all(|it| it.0 != *stream));
-        for (stream, positions) in lost.into_iter().chain(untold.into_iter().map(|it| (it, 0..0))) {
+        lost.extend(untold.into_iter().map(|it| (it, 0..0)));
+        for (stream, positions) in lost {
             self.delivery.tell(Event::Lost { stream, positions });
         }
     }

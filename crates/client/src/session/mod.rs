@@ -68,6 +68,8 @@ pub struct Session {
     /// Runs by itself, so that cancelling [`Session::next`] loses no progress, and no server is
     /// blamed for the time in which the application did not read.
     opening: Option<RemoteHandle<Result<Opened, Error>>>,
+    /// Repeats the user's purges and retractions after a loss.
+    erasing: Option<RemoteHandle<()>>,
     /// The last tenure announced.
     tenure: u32,
     /// Since when nobody has been reading the tail.
@@ -108,9 +110,10 @@ impl Session {
             gaps: Gaps::default(),
             screens: BTreeMap::new(),
             opening: None,
+            erasing: None,
             unread_since: now,
         };
-        session.tell_lost(true, None);
+        session.tell_lost(true);
         session.absorb(pages, screens);
         session
     }
@@ -167,8 +170,6 @@ impl Session {
             // has this loss would then deliver it again.
             if self.delivery.is_loss_next() {
                 self.group.persist_aside().await?;
-            } else if self.delivery.are_commits_next() {
-                self.group.note_reading().await;
             }
             if let Some(event) = self.delivery.take() {
                 return Ok(Some(event));
@@ -253,7 +254,7 @@ impl Session {
     fn take_opened(&mut self, Opened { snapshot, pages, connection, breaks }: Opened) {
         self.tail =
             self.mode.map(|_| Tail::new(connection, &snapshot, &self.delivery.modes, breaks));
-        let before = std::mem::replace(&mut self.snapshot, Arc::new(snapshot));
+        self.snapshot = Arc::new(snapshot);
         self.is_outdated = false;
         self.unread_since = Instant::now();
         self.spot_checks.settle();
@@ -265,7 +266,7 @@ impl Session {
             // A branch that wins may have fewer tenures.
             self.tenure = self.tenure.min(self.snapshot.statement().value.tenure);
         }
-        self.tell_lost(has_crossed, Some(&before));
+        self.tell_lost(has_crossed);
         let screens = std::mem::take(&mut self.screens);
         self.absorb(pages, &screens);
         self.announce_tenures(u32::MAX);
@@ -285,6 +286,7 @@ impl Session {
     fn absorb(&mut self, pages: Vec<Vec<Commit>>, screens: &BTreeMap<StreamId, Window>) {
         let (snapshot, is_resumed) = (self.snapshot.clone(), self.delivery.is_resumed());
         let mut before = std::mem::take(&mut self.cursors);
+        self.erasing = self.group.review_erasures_aside(snapshot.clone());
         // It names every stream's head, so all gaps share one copy.
         let statement = LazyCell::new(|| Arc::new(snapshot.statement().clone()));
         self.delivery.tell(Event::Snapshot(snapshot.clone()));
@@ -377,7 +379,9 @@ impl Session {
 
     /// The cursor moves as in `mode`. In a full one, nothing is left to a later session.
     fn deliver_as(&mut self, mode: TailMode, mut head: Head, commits: Vec<Commit>, origin: Origin) {
-        self.group.note_commits(self.breaks, &commits);
+        if self.group.note_commits(self.breaks, &commits) {
+            self.erasing = self.group.review_erasures_aside(self.snapshot.clone());
+        }
         // Finding a stream costs a search, which a group with no loss is spared.
         if self.snapshot.streams().first().is_some_and(|it| !it.numbering().is_plain())
             && let Some(stream) = self.snapshot.stream(head.stream)
@@ -464,10 +468,6 @@ impl Session {
         let mut opener = Opener::resuming(&self.cursors, (&self.delivery.modes, self.mode), pace);
         opener.windows.extend(&self.screens);
         opener.routing = Routing::Reopen;
-        self.opening = Some(spawn(async move {
-            let opened = opener.run(group.clone()).await?;
-            group.learn_shown().await;
-            Ok(opened)
-        }));
+        self.opening = Some(spawn(opener.run(group)));
     }
 }

@@ -18,14 +18,15 @@ use super::cursor::Cursors;
 use super::heads::StoredHeads;
 use super::losses::{Aside, Losses};
 use super::trail::Trails;
-use super::unsaved::Unsaved;
 use crate::Silence;
-use crate::record::{Record, released};
+use crate::record::{Erased, Record, released};
 
 /// From release 0.5.0 on.
 const HAS_LOSSES: u32 = 1 << 31;
 /// From release 0.6.0 on.
 const HAS_RECORD: u32 = 1 << 30;
+/// From release 0.7.0 on.
+const HAS_ERASED: u32 = 1 << 29;
 const FIELDS: &[&str] = &[
     "id",
     "least_tenure",
@@ -38,13 +39,14 @@ const FIELDS: &[&str] = &[
     "record",
     "markers",
     "silences",
-    "unsaved",
+    "erased",
 ];
 
 pub fn serialize<S: Serializer>(least_tenure: &u32, serializer: S) -> Result<S::Ok, S::Error> {
     // No chain comes near it, so a link that names such a tenure is as false with one less.
-    let tenure = (*least_tenure).min(HAS_RECORD - 1);
-    let flags = if serializer.is_human_readable() { 0 } else { HAS_LOSSES | HAS_RECORD };
+    let tenure = (*least_tenure).min(HAS_ERASED - 1);
+    let flags =
+        if serializer.is_human_readable() { 0 } else { HAS_LOSSES | HAS_RECORD | HAS_ERASED };
     serializer.serialize_u32(tenure | flags)
 }
 
@@ -75,7 +77,7 @@ struct Stored {
     #[serde(default)]
     silences: BTreeMap<PublicKey, Silence>,
     #[serde(default)]
-    unsaved: Unsaved,
+    erased: Erased,
 }
 
 #[derive(Default, Deserialize)]
@@ -105,7 +107,7 @@ impl From<Stored> for GroupState {
             record: if is_released { released::record(&own, stored.outbox) } else { stored.record },
             markers,
             silences,
-            unsaved: stored.unsaved,
+            erased: stored.erased,
             rewinds: Vec::new(),
         }
     }
@@ -142,7 +144,7 @@ impl<'de> Visitor<'de> for Fields {
         let has_lists = has_losses && !has_record;
         Ok(Stored {
             id,
-            least_tenure: if has_losses { tenure & (HAS_RECORD - 1) } else { tenure },
+            least_tenure: if has_losses { tenure & (HAS_ERASED - 1) } else { tenure },
             chain: next(&mut fields)?,
             card: next(&mut fields)?,
             hints: next(&mut fields)?,
@@ -159,7 +161,12 @@ impl<'de> Visitor<'de> for Fields {
             record: next_if(&mut fields, has_record)?,
             markers: next_if(&mut fields, has_losses)?,
             silences: next_if(&mut fields, has_losses)?,
-            unsaved: next_if(&mut fields, has_record)?,
+            erased: match has_record && tenure & HAS_ERASED != 0 {
+                true => next(&mut fields)?,
+                // Release 0.6.0 counted its readers here.
+                false => next_if::<BTreeMap<u32, u32>, _>(&mut fields, has_record)
+                    .map(|_| Erased::default())?,
+            },
         })
     }
 }

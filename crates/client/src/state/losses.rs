@@ -4,9 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use guildhall_protocol::{
-    Chain, Hash, Head, Numbering, Positions, Signed, Statement, StreamId, index_of,
-};
+use guildhall_protocol::{Chain, Hash, Head, Numbering, Signed, Statement, StreamId, index_of};
 use serde::{Deserialize, Serialize};
 
 use crate::state::heads::{Heads, SignedHead};
@@ -74,12 +72,6 @@ impl Losses {
         }
         self.aside.drain(..self.aside.len().saturating_sub(ASIDE_MAX));
         true
-    }
-
-    /// Whether a head that was verified may descend from a commit in `hole`.
-    pub fn may_hold(&self, stream: StreamId, hole: &Positions) -> bool {
-        self.aside.len() >= ASIDE_MAX
-            || self.aside.iter().any(|it| it.1.stream == stream && hole.start <= it.0.position)
     }
 
     /// Where cursors that were kept beside these numberings must go back to, beside those of `later`.

@@ -9,7 +9,6 @@ pub mod receipts;
 pub mod store;
 pub mod time;
 pub mod trail;
-pub mod unsaved;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,12 +19,11 @@ use guildhall_protocol::{
 };
 use serde::Serialize;
 
-use crate::record::Record;
+use crate::record::{Erased, Record};
 use crate::state::cursor::Cursors;
 use crate::state::heads::{Heads, SignedHead, StoredHeads};
 use crate::state::losses::Losses;
 use crate::state::progress::{Cursor, Progress};
-use crate::state::unsaved::Unsaved;
 use crate::{Error, Silence};
 
 /// What to store of a group between runs: its chain, addresses, signed heads, read positions and outbox.
@@ -44,7 +42,7 @@ pub struct GroupState {
     pub(crate) record: Record,
     pub(crate) markers: Markers,
     pub(crate) silences: BTreeMap<PublicKey, Silence>,
-    pub(crate) unsaved: Unsaved,
+    pub(crate) erased: Erased,
     /// Those of the [`crate::Group`] that this came from, which a merge must not undo.
     #[serde(skip)]
     pub(crate) rewinds: Vec<(StreamId, u64)>,
@@ -65,7 +63,7 @@ impl GroupState {
             record: Record::default(),
             markers: Markers::default(),
             silences: BTreeMap::new(),
-            unsaved: Unsaved::default(),
+            erased: Erased::default(),
             rewinds: Vec::new(),
         }
     }
@@ -76,10 +74,10 @@ impl GroupState {
         Self { chain: Some(chain), ..blank }
     }
 
-    /// The same chain and addresses, for a reader that takes the history as it is now.
+    /// The same chain and addresses, for a reader that takes the history as it is now, and repeats no write.
     pub fn without_heads(self) -> Self {
-        let (heads, losses, unsaved) = Default::default();
-        Self { heads, losses, unsaved, ..self }
+        let (heads, losses, record, erased) = Default::default();
+        Self { heads, losses, record, erased, ..self }
     }
 
     /// The same with the read positions that an application has stored apart, in place of its own:
@@ -125,6 +123,7 @@ impl GroupState {
             return;
         }
         self.record.merge(&other.record, &base.record);
+        self.erased.merge(&other.erased);
         self.markers.merge(&other.markers);
         if self.silences == base.silences {
             self.silences.clone_from(&other.silences);
@@ -138,11 +137,9 @@ impl GroupState {
             let has_changed = forks(base, &other) && !forks(base, self);
             if contest == Some(Contest::Wins) || has_changed && contest != Some(Contest::Loses) {
                 std::mem::swap(self, &mut other);
-                (self.record, self.markers, self.unsaved) =
-                    (other.record, other.markers, other.unsaved);
+                (self.record, self.markers, self.erased) =
+                    (other.record, other.markers, other.erased);
             }
-            // The heads of one branch are gone.
-            self.unsaved.recount(None, self.chain.as_ref().map(|it| it.current().loss));
             return;
         }
         let rank = |state: &Self| {

@@ -9,8 +9,6 @@ use guildhall_protocol::{decode, encode};
 use parking_lot::Mutex;
 
 use crate::GroupState;
-use crate::state::losses::Losses;
-use crate::state::unsaved::Unsaved;
 
 /// One group's place in the application's storage. Its calls may block.
 pub trait Store: Send + Sync + 'static {
@@ -34,10 +32,6 @@ pub(crate) struct Kept {
     /// The number of the last call that an update has served. Those that waited together share one.
     pub served: tokio::sync::Mutex<u64>,
     pub calls: std::sync::atomic::AtomicU64,
-    /// The loss number under which the store [counts](Unsaved::recount) this process as reading on.
-    pub counted: Mutex<Option<u32>>,
-    /// What all processes had stored at the last update, and the reader's `breaks` then.
-    pub shown: Mutex<Option<(u64, Unsaved, Losses)>>,
 }
 
 /// A group's state in one private file, with a lock beside it. A crash leaves the old one or the new.

@@ -80,7 +80,12 @@ impl Trail {
         Some((former, Cursor { commits, messages }))
     }
 
-    pub fn has_met(&self, part: &Positions) -> bool {
+    /// The position after the last that was delivered.
+    pub fn end(&self) -> u64 {
+        self.dates.last().map_or(0, |it| it.0 + 1)
+    }
+
+    fn has_met(&self, part: &Positions) -> bool {
         self.dates.iter().any(|it| part.contains(&it.0))
     }
 

@@ -6,7 +6,7 @@ use guildhall_protocol::limits::{DEADLINE_S_MAX, PAGE_SLOTS_MAX};
 use guildhall_protocol::{Addressed, Hash, Member, StreamId, Time, Window};
 
 use crate::ask::LIFETIME_S;
-use crate::record::decisions::author_hash;
+use crate::record::kinds::author_hash;
 use crate::{Direction, Error, Group};
 
 impl Group {

@@ -1,5 +1,6 @@
 //! Signing entries and getting their receipts.
 
+mod erasures;
 mod invite;
 mod lapses;
 mod leaves;
@@ -20,8 +21,7 @@ use guildhall_protocol::{
 
 use crate::ask::{CORRECTIONS_MAX, LIFETIME_S};
 use crate::group::queue::{Order, Signer};
-use crate::record::decisions::{may_name_epoch, stamped};
-use crate::record::item::UNSIGNED;
+use crate::record::kinds::may_name_epoch;
 use crate::router::Event;
 use crate::{Error, Group, Unretractable, Writer};
 
@@ -91,12 +91,6 @@ impl Group {
         turn: Option<u32>,
     ) -> Addressed {
         let (key, salt) = (self.client().key(), self.client().random().bytes());
-        let first = if deadline == UNSIGNED {
-            self.guess_time().saturating_add(LIFETIME_S)
-        } else {
-            deadline
-        };
-        let salt = stamped(salt, &content, first);
         let entry = Entry {
             annex: Annex { turn, ..Annex::default() },
             ..Entry::unsigned(key, salt, deadline, content)

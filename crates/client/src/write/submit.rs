@@ -6,16 +6,15 @@ use std::sync::Arc;
 use guildhall_protocol::limits::ENTRIES_MAX;
 use guildhall_protocol::verify::{Lie, VerifiedVerdicts, Verifier};
 use guildhall_protocol::{
-    Addressed, Frame, Header, PublicKey, Refusal, Relayed, Request, StreamId, Submit,
+    Addressed, Content, Frame, Header, PublicKey, Refusal, Relayed, Request, StreamId, Submit,
 };
 
 use crate::ask::unexpected;
 use crate::exchange::Exchange;
 use crate::group::queue::Order;
 use crate::question::{Question, Routing, Setback};
-use crate::record::Sight;
-use crate::record::decisions::follows_removals;
 use crate::record::item::Landing;
+use crate::record::kinds::follows_removals;
 use crate::{Error, Group};
 
 /// Every copy that is sent holds the same entries.
@@ -81,15 +80,7 @@ impl Question for Submission {
                     // A later tenure that answers a retry has the commit too.
                     for tenure in [header.tenure, statement.value.tenure] {
                         let began = chain.tenure(tenure).ok_or(Lie::Receipt)?.record;
-                        let sight = Sight {
-                            chain: Some(chain),
-                            numberings: &knowledge.reader.losses.numberings,
-                        };
-                        record.note_receipt(
-                            own,
-                            Landing { position, time, stream, record: began },
-                            sight,
-                        );
+                        record.note_receipt(own, Landing { position, time, stream, record: began });
                     }
                     knowledge.reader.tell_inboxes();
                 }
@@ -141,13 +132,16 @@ impl Group {
         }
         let own = || entries.iter().filter(|it| it.entry.author == self.client().user());
         if own().any(|it| follows_removals(&it.entry.content)) {
-            self.revive_removals().await?;
-            self.restore_removals().await?;
+            self.repeat_erasures().await?;
+            if self.with_record(|record, sight| record.first_undecided(sight)).is_some() {
+                return Err(Error::LostRemovals);
+            }
         }
         let mut is_news = false;
         for entry in own() {
             let head = self.head_position(entry.stream);
             is_news |= self.writes().record.note_leaving(entry, head);
+            self.note_retracted(entry);
         }
         self.writes().record.trim();
         if !(is_news && self.is_stored()) {
@@ -197,7 +191,14 @@ impl Group {
             (exchange.run(&mut submission).await, exchange.may_have_arrived());
         let entries = submission.0.entries;
         match result {
-            Ok((verdicts, _)) => Ok((verdicts, entries)),
+            Ok((verdicts, _)) => {
+                for (own, result) in entries.iter().zip(verdicts.results()) {
+                    if let (Content::Purge { ranges }, Ok(_)) = (&own.entry.content, result) {
+                        self.note_purged(own.stream, ranges).await;
+                    }
+                }
+                Ok((verdicts, entries))
+            }
             Err(error @ Error::Forked(_)) => Err(error),
             // These are not signed, so they speak for no copy that a home or another replica has.
             Err(error @ (Error::Blocked { .. } | Error::OverQuota { .. }))

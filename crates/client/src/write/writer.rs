@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use crate::group::queue::{Order, Queue, Signer, Verdict};
 use crate::parallel::spawn;
-use crate::record::decisions::author_hash;
+use crate::record::kinds::author_hash;
 use crate::{Error, Group};
 
 /// Submits signed entries of any authors to one group, batching those that wait. Clones share

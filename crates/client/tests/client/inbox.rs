@@ -89,6 +89,29 @@ fn two_devices_count_all_groups_through_the_home_and_share_markers_that_it_canno
 }
 
 #[test]
+fn messages_from_one_device_are_not_unread_on_another() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let [(_, phone), (_, laptop)] = [(); 2].map(|()| device(&world));
+        phone.register("eve").await.unwrap();
+        let group = phone.join(&world.link, &View::default()).await.unwrap().group().clone();
+        let inboxes = [
+            phone.inbox(std::slice::from_ref(&group)),
+            laptop.inbox(&[laptop.invited(&world.link)]),
+        ];
+        for count in 1..3 {
+            world.post(1).await;
+            for text in ["yes", "on my way"] {
+                group.send_text(world.stream, text).await.unwrap();
+            }
+            for inbox in &inboxes {
+                assert_eq!(news(inbox).await, [(world.stream, Some(count))].into());
+            }
+        }
+    });
+}
+
+#[test]
 fn with_no_home_markers_are_in_the_saved_state() {
     run(async {
         let world = Federation::new(Policy::SinceJoin).await;

@@ -18,7 +18,6 @@ fn named(content: &Content) -> String {
     match content {
         Content::Message { body, .. } => String::from_utf8_lossy(body).into(),
         Content::Ban { user } => format!("ban {user:.2}"),
-        Content::Kick { user } => format!("kick {user:.2}"),
         Content::Unban { user } => format!("unban {user:.2}"),
         other => panic!("{other:?}"),
     }
@@ -33,7 +32,7 @@ fn a_librarys_state_keeps_its_lost_commits_and_its_sent_failed_and_waiting_items
     run(async {
         let state = decode(include_bytes!("../../../../fixtures/writes-0.5.0/rust.bcs")).unwrap();
         for group in opened(state) {
-            assert_eq!(lost(&group), ["ban 33", "taken"]);
+            assert_eq!(lost(&group), ["taken", "ban 33"]);
             let items = group.outbox().items();
             assert!(items.iter().map(|it| &it.id).eq(["sent", "refused", "signed", "unsigned"]));
             assert!(
@@ -53,7 +52,7 @@ fn a_profile_keeps_its_lost_commits() {
         let file = include_str!("../../../../fixtures/writes-0.5.0/profile.json");
         let mut file: serde_json::Value = serde_json::from_str(file).unwrap();
         for group in opened(serde_json::from_value(file["contents"]["state"].take()).unwrap()) {
-            assert_eq!(lost(&group), ["ban 44", "kick 55", "taken", "unban 55"]);
+            assert_eq!(lost(&group), ["taken", "ban 44", "ban 55", "unban 55"]);
         }
     });
 }

@@ -11,22 +11,22 @@ use crate::account::Account;
 use crate::commits::content_json;
 use crate::failure::{Failure, Kind, Outcome};
 use crate::names::short;
-use crate::output::timestamp;
+use crate::output::{Output, timestamp};
 
-const NEEDLESS: &str = "it is there, has nothing left to do, or a later decision stands";
+const NEEDLESS: &str = "it is there, has nothing left to do, or was purged";
 
 #[derive(clap::Args)]
 pub struct LostCommand {
-    /// The group
-    group: String,
-    /// Commit them again, removals first. None lands twice, or undoes a later decision
-    #[arg(long)]
+    /// The group. With none, all are asked, and lost purges and retractions are repeated in each
+    group: Option<String>,
+    /// Commit them again, in their order. None lands twice, but each stands over later decisions
+    #[arg(long, requires = "group")]
     repeat: bool,
     /// Stop listing them
-    #[arg(long, conflicts_with = "repeat")]
+    #[arg(long, conflicts_with = "repeat", requires = "group")]
     dismiss: bool,
     /// Only the commits at these positions
-    #[arg(long, value_name = "POSITION", value_delimiter = ',')]
+    #[arg(long, value_name = "POSITION", value_delimiter = ',', requires = "group")]
     only: Vec<u64>,
 }
 
@@ -36,14 +36,60 @@ pub fn open(account: &mut Account, name: &str) -> Outcome<Group> {
     account.open(&client, id, || client.group(id, &[]))
 }
 
+/// Ends a command that has used `group`, whose last loss had the number `known` before it.
+pub fn tell(output: Output, group: &Group, known: Option<u32>) {
+    let Some(chain) = group.chain() else { return };
+    let copied = chain.tenures().iter().rev().find_map(|it| it.copied);
+    if let Some(copied) = copied.filter(|_| known.is_some_and(|it| it != chain.current().loss)) {
+        output.warn(format_args!(
+            "group {:.8} has gone on from a copy; what was saved after {} may be lost",
+            group.id(),
+            timestamp(copied)
+        ));
+    }
+    let lost = group.lost();
+    if let count @ 1.. = lost.len() {
+        let has = if lost.iter().all(|it| it.is_certain) { "has" } else { "may have" };
+        output.warn(format_args!(
+            "your commits that a declared loss {has} taken: {count}; any bans among them are undone \
+             until you repeat them: guildhall lost {:.8} --repeat",
+            group.id()
+        ));
+    }
+}
+
+async fn lost_in(account: &mut Account, name: &str) -> Outcome<(Group, Vec<Lost>)> {
+    let group = open(account, name)?;
+    match group.snapshot().await {
+        Ok(_) | Err(Error::NotMember) => Ok((group.clone(), group.lost())),
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// One group that fails holds up no other.
+async fn list_all(account: &mut Account) -> Outcome {
+    let mut outcome = Ok(());
+    for (id, _) in account.groups()? {
+        match lost_in(account, &id.to_string()).await {
+            Ok((_, all)) => {
+                for (mut value, line) in all.iter().map(shown) {
+                    value["group"] = json!(id);
+                    account.output.emit(value, format_args!("{id:.8} {line}"))?;
+                }
+            }
+            Err(failure) => {
+                account.output.warn(format_args!("group {id:.8}: {}", failure.cause));
+                outcome = Err(failure);
+            }
+        }
+    }
+    outcome
+}
+
 impl LostCommand {
     pub async fn run(self, account: &mut Account) -> Outcome {
-        let (group, output) = (open(account, &self.group)?, account.output);
-        match group.snapshot().await {
-            Ok(_) | Err(Error::NotMember) => {}
-            Err(error) => return Err(error.into()),
-        }
-        let mut all = group.lost();
+        let Some(name) = &self.group else { return list_all(account).await };
+        let ((group, mut all), output) = (lost_in(account, name).await?, account.output);
         if let Some(position) =
             self.only.iter().find(|it| all.iter().all(|lost| lost.position != **it))
         {
@@ -70,7 +116,12 @@ impl LostCommand {
                         done.unwrap_or(format!("No need to repeat {line}: {NEEDLESS}")),
                     );
                 }
-                Err(error @ (Error::Refused(_) | Error::NotMember | Error::InviteInvalid)) => {
+                Err(
+                    error @ (Error::Refused(_)
+                    | Error::NotMember
+                    | Error::InviteInvalid
+                    | Error::LostRemovals),
+                ) => {
                     output.warn(format_args!("{line}: {}", Failure::from(error).cause));
                     refused += 1;
                 }

@@ -12,7 +12,7 @@ mod identity;
 mod invite_list;
 mod invites;
 mod keys;
-mod lost;
+pub mod lost;
 mod members;
 mod messages;
 mod offers;

@@ -28,8 +28,8 @@ const RECONNECT_PAUSE: Duration = Duration::from_secs(1);
 const AHEAD_COMMITS: usize = 1024;
 
 /// An event that is yet to be shown. One that adds or removes a stream comes with where the session
-/// then went on in it, if it did.
-struct Taken(Event, Option<u64>);
+/// then went on in it, if it did. A loss comes with whether it is in doubt.
+struct Taken(Event, Option<u64>, bool);
 
 impl Taken {
     fn new(event: Event, session: &Session) -> Self {
@@ -37,7 +37,9 @@ impl Taken {
             Event::StreamAdded(stream) | Event::StreamRemoved(stream) => session.cursor(stream),
             _ => None,
         };
-        Self(event, cursor.map(|cursor| cursor.commits))
+        let is_doubtful =
+            matches!(event, Event::Lost { stream, .. } if !session.is_loss_certain(stream));
+        Self(event, cursor.map(|cursor| cursor.commits), is_doubtful)
     }
 }
 
@@ -82,7 +84,7 @@ impl Screen {
             if let Some(wide) = session.follower(self.group.id().stream()) {
                 self.names.hold_to(wide.tip());
             }
-            if let Ok(Some(Taken(Event::Commits { stream, commits, .. }, _))) = &taken {
+            if let Ok(Some(Taken(Event::Commits { stream, commits, .. }, ..))) = &taken {
                 if self.selection.has(*stream) {
                     self.names.expect(commits.iter().flat_map(commits::mentioned));
                 }
@@ -111,7 +113,7 @@ impl Screen {
         output::print_aside(self.text(taken).await?).await
     }
 
-    async fn text(&mut self, Taken(event, start): Taken) -> Outcome<String> {
+    async fn text(&mut self, Taken(event, start, is_doubtful): Taken) -> Outcome<String> {
         let output = self.output;
         let note = |line| {
             output.note(line);
@@ -177,10 +179,11 @@ impl Screen {
                 [format!("-- you are no longer in {}", self.label(stream))],
             ),
             Event::Lost { stream, positions } => output.text(
-                json!({ "event": "lost", "stream": stream, "from": positions.start, "before": positions.end }),
+                json!({ "event": "lost", "stream": stream, "from": positions.start, "before": positions.end, "certain": !is_doubtful }),
                 (!positions.is_empty()).then(|| {
                     let (label, first) = (self.label(stream), positions.start);
-                    format!("-- {label} has lost what it had from position {first} on, if anything")
+                    let has = if is_doubtful { "may have" } else { "has" };
+                    format!("-- {label} {has} lost what it had from position {first} on, if anything")
                 }),
             ),
             Event::Handoff(Tenure { number, server, copied: Some(copied), .. }) => output.text(
@@ -353,7 +356,7 @@ pub async fn follow(
                 let is_caught_up = matches!(taken.0, Event::CaughtUp);
                 let mut is_last = match &taken {
                     // A stream that the user has come back to keeps its cursor.
-                    Taken(Event::StreamRemoved(id), None) => {
+                    Taken(Event::StreamRemoved(id), None, _) => {
                         until != Until::Ended && only.as_ref().is_some_and(|it| it.contains(id))
                     }
                     _ => is_caught_up && until == Until::CaughtUp,

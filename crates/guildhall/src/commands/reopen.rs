@@ -13,9 +13,9 @@ use crate::output::{Output, timestamp};
 use crate::serve::operator;
 
 /// What every command that declares a loss says of it.
-pub const UNDONE: &str = "whatever was saved after the copy is lost: bans, kicks and purges are \
-    undone and spent invites work again, until their authors repeat them with `guildhall lost \
-    GROUP --repeat`";
+pub const UNDONE: &str = "whatever was saved after the copy is lost: bans and kicks are undone \
+    and spent invites work again until their authors run `guildhall lost GROUP --repeat`, and purged \
+    text is back until their devices next reach the group";
 
 #[derive(clap::Args)]
 pub struct Reopen {

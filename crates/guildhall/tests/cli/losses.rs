@@ -33,7 +33,10 @@ fn a_restored_group_is_reopened_and_its_owner_repeats_a_ban_that_was_lost() {
     operator.ok(&format!("status {config}"));
     assert_eq!(eve.column("send Guild back", "position"), [loss * ONE + said + 1]);
     assert!(ada.run("group show Guild", b"").2.contains("guildhall lost"));
-    assert_eq!(ada.column("lost Guild", "kind"), ["ban", "message"]);
+    let is_told = || bob.run("group show Guild", b"").2.contains("has gone on from a copy");
+    assert_eq!([is_told(), is_told()], [true, false]);
+    assert_eq!(ada.column("lost", "kind"), ["message", "ban"]);
+    ada.fails("send Guild early", Kind::Refused, "undone a ban");
     ada.fails("lost Guild --repeat --only 99", Kind::Usage, "at position 99");
     ada.ok("lost Guild --repeat");
     assert!(ada.json("lost Guild").is_empty());

@@ -59,15 +59,22 @@ fn the_group_goes_on_each_client_is_told_what_it_lost_and_no_position_is_used_tw
     let (record, is_over) = (Record::default(), AtomicBool::new(false));
     let spam = record.write(&eve, "send Guild spam");
 
+    // These are repeated unasked, and so are not listed.
+    let erasures = Mutex::new(BTreeSet::new());
+    let erase = |user, command: String| {
+        let position = record.write(user, &command);
+        erasures.lock().unwrap().insert(position);
+    };
+
     let saved_before = std::thread::scope(|scope| {
         for user in [&bob, &cyd] {
-            let (record, is_over) = (&record, &is_over);
+            let (record, is_over, erase) = (&record, &is_over, &erase);
             // A profile remembers its last 256 commits.
             scope.spawn(move || {
                 for _ in (0..100).take_while(|_| !is_over.load(Ordering::Relaxed)) {
                     // A message that its author has retracted is never offered again.
                     let position = record.note(&user.json("send Guild typo")[0], None);
-                    record.write(user, &format!("retract Guild {position}"));
+                    erase(user, format!("retract Guild {position}"));
                 }
             });
         }
@@ -84,7 +91,7 @@ fn the_group_goes_on_each_client_is_told_what_it_lost_and_no_position_is_used_tw
             record.write(user, &format!("send Guild later-{loss}"));
         }
         if loss == 1 {
-            record.write(&ada, &format!("purge Guild {spam}"));
+            erase(&ada, format!("purge Guild {spam}"));
             record.write(&ada, "ban Guild eve");
         }
         [&ada, &bob, &cyd].into_iter().for_each(|reader| _ = record.read(reader));
@@ -105,7 +112,9 @@ fn the_group_goes_on_each_client_is_told_what_it_lost_and_no_position_is_used_tw
             assert!(!told.is_empty() && told.is_disjoint(&kept), "{}: {told:?}", user.name);
             // What was lost the first time has been repeated, and is no longer listed.
             let mut due = &record.receipts(user) - &kept;
-            due.retain(|position| position >> 40 == before);
+            due.retain(|position| {
+                position >> 40 == before && !erasures.lock().unwrap().contains(position)
+            });
             assert_eq!(told, due, "{}, loss {loss}", user.name);
         }
         assert_eq!(record.write(&eve, "send Guild back") >> 40, number);

@@ -8,9 +8,9 @@ import { LIMITS } from "../../rules/limits.js";
 import { indexOf } from "../../rules/positions.js";
 import type { Receipt } from "../../verify/statement.js";
 import type { Refusal } from "../../wire/frames.js";
-import { OverQuota } from "../errors.js";
-import { epochOf } from "../record/decisions.js";
+import { LostRemovals, OverQuota, Unreachable } from "../errors.js";
 import { deadlineOf, type Item, isCreation, isSigned, sizeBytes, unsigned } from "../record/item.js";
+import { epochOf } from "../record/kinds.js";
 import { afterQuota, afterRefusal, batchLength } from "../record/rules.js";
 import type { GroupParts } from "../session.js";
 import { never } from "../timing.js";
@@ -21,12 +21,26 @@ import { headPosition, isStale, sign } from "./signing.js";
 /** A batch is full at this size, which a slow link carries within a request's time limit. */
 const BATCH_BYTES = 48 << 10;
 const BATCHES_AT_ONCE = 4;
+/** Rounds in a row that settle no item. One may bring the time, one an epoch, one a turn and one a numbering. */
+const IDLE_ROUNDS_MAX = 5;
 
 export class Courier {
   private readonly reviewer: Reviewer;
 
   constructor(private readonly parts: GroupParts) {
     this.reviewer = new Reviewer(parts);
+  }
+
+  /** Until none of `scope` waits. Gives the last round's last receipt. */
+  async rounds(scope: Scope): Promise<Receipt | null> {
+    let receipt: Receipt | undefined;
+    for (let [before, idleRounds] = [scope.work(), 0]; before > 0; before = scope.work()) {
+      receipt = (await this.round(scope)).at(-1);
+      idleRounds = scope.work() < before ? 0 : idleRounds + 1;
+      if (idleRounds > IDLE_ROUNDS_MAX) throw new Unreachable([new Error("the authority gives no final verdict")]);
+    }
+    this.parts.hastenOutbox();
+    return receipt ?? null;
   }
 
   /** Gives the receipts. One stream's failure holds up no other, and is thrown at the end. */
@@ -55,6 +69,7 @@ export class Courier {
     await Promise.all(Array.from({ length: BATCHES_AT_ONCE }, work));
     await keeper.persist();
     if (review.failures.length > 0) throw review.failures[0];
+    if (scope.held().length > 0) throw new LostRemovals();
     return receipts;
   }
 
@@ -81,13 +96,10 @@ export class Courier {
     const [{ requester, reader }, [first]] = [this.parts, batch];
     if (!first) return [];
     await reader.makeRoomForReceipt(first.stream, never(), performance.now());
+    const entries = batch.flatMap(({ addressed }) => addressed ?? []);
     let results: readonly (Receipt | Refusal)[];
     try {
-      results = await requester.submit(
-        batch.flatMap(({ addressed }) => addressed ?? []),
-        { signal: never() },
-        true,
-      );
+      results = await requester.submit(entries, { signal: never() }, true);
     } catch (error) {
       if (!(error instanceof OverQuota)) throw error;
       const step = afterQuota(error.quota.kind, batch.length);
@@ -100,6 +112,7 @@ export class Courier {
       if (typeof result === "string") await this.noteRefusal(batch[at] as Item, result, breaks);
       else this.parts.spotChecks?.noteReceipt({ ...result, position: indexOf(result.position) });
     }
+    await this.parts.erasures.notePurged(entries, results);
     return results.filter((result) => typeof result !== "string");
   }
 
@@ -115,7 +128,6 @@ export class Courier {
       record.change(item, {
         ...(refusal === "NotMember" ? {} : unsigned(item)),
         status: { kind: "Refused", refusal },
-        isTold: item.isTold && refusal === "NoSuchTarget",
       });
     }
   }

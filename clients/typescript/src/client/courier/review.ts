@@ -5,8 +5,8 @@ import type { Snapshot, StreamView } from "../../verify/snapshot.js";
 import type { Hash } from "../../wire/state.js";
 import { Unreachable } from "../errors.js";
 import { smaller } from "../progress.js";
-import { deadlineOf, type Item, isSigned, isWaiting, meant, overruled, unsigned } from "../record/item.js";
-import { mayBeOverruled, noteCommits } from "../record/notes.js";
+import { deadlineOf, type Item, isErasure, isSigned, isWaiting, meant, unsigned } from "../record/item.js";
+import { epochOf } from "../record/kinds.js";
 import { afterSearch } from "../record/rules.js";
 import type { GroupParts } from "../session.js";
 import { never } from "../timing.js";
@@ -48,7 +48,7 @@ export class Reviewer {
     // A snapshot from before a loss says nothing of what is there now.
     if (review.breaks !== directory.breaks) return this.review(scope);
     this.parts.requester.fates.reviewed = review.breaks;
-    for (const item of scope.due()) this.takeUp(item, snapshot);
+    for (const item of scope.due()) this.takeUp(item);
     for (const [stream, waiting] of scope.queues()) {
       const queue = waiting.filter(hasLeft);
       try {
@@ -62,24 +62,27 @@ export class Reviewer {
     return review;
   }
 
-  /** Has a lost write wait again, unless only the user can say whether it should. */
-  private takeUp(item: Item, snapshot: Snapshot): void {
-    const { record, chain, fates } = this.parts.requester;
+  /** Has a lost erasure wait again. Any other write fails, unless the application has asked ahead. */
+  private takeUp(item: Item): void {
+    const { record, fates, user } = this.parts.requester;
     const failure = fates.of(item) === "Doubtful" ? "Unknown" : "Lost";
-    const kind = this.isInDoubt(item, viewOf(snapshot, item.stream)) ? failure : "Waiting";
-    record.change(item, {
-      status: { kind },
-      judged: chain?.current.record ?? null,
-      isTold: item.isTold && item.isPlain,
-    });
+    record.change(
+      item,
+      fates.judging(isErasure(item) || (!user.asksBeforeRepeating && meant(item)) ? "Waiting" : failure),
+    );
   }
 
-  private isInDoubt(item: Item, view: StreamView | undefined): boolean {
-    const kind = meant(item)?.kind;
-    if (kind === "Message") return this.parts.user.asksBeforeRepeating;
-    if (kind === "Purge" || kind === "Retract") return false;
-    // What was decided meanwhile may lie below the user's floor.
-    return !kind || (view !== undefined && !shows(view, item.since));
+  /** Whether it is a message that may have landed, and whose purge a loss may have taken too. */
+  private hasMetLoss(item: Item): boolean {
+    const { chain, fates, user } = this.parts.requester;
+    const epoch = item.addressed && item.unanswered !== null && isSigned(item) ? epochOf(item.addressed.entry) : null;
+    return (
+      user.asksBeforeRepeating &&
+      item.kind === "Message" &&
+      epoch !== null &&
+      epoch !== chain?.epoch &&
+      !fates.isJudged(item)
+    );
   }
 
   private async search(stream: Hash, queue: readonly Item[], snapshot: Snapshot, breaks: number): Promise<void> {
@@ -97,9 +100,12 @@ export class Reviewer {
       const item = record.latest(sought);
       if (!item || !isWaiting(item) || item.signings !== sought.signings) continue;
       const content = meant(item);
-      if (item.isMoot || !content || mayBeOverruled(record, item)) {
-        const isLifted = !item.isMoot && content?.kind === "Ban";
-        record.change(item, isLifted ? overruled(item) : { status: { kind: "Lost" }, isMoot: true });
+      if (item.isMoot || !content) {
+        record.change(item, { status: { kind: "Lost" }, isMoot: true });
+        continue;
+      }
+      if (this.hasMetLoss(item)) {
+        record.change(item, fates.judging("Unknown"));
         continue;
       }
       // Its salt names a size that the stream may no longer have, and landing twice does no harm.
@@ -112,6 +118,8 @@ export class Reviewer {
 
   private isWhole(item: Item, view: StreamView | undefined): boolean {
     const kind = meant(item)?.kind;
+    // To erase twice does no harm.
+    if (isErasure(item) && item.judged) return true;
     if (view) return item.unanswered === null || shows(view, item.unanswered);
     // Their turns keep these from landing twice.
     if (kind === "Join" || kind === "Accept") return true;
@@ -120,7 +128,7 @@ export class Reviewer {
     return item.unanswered === null && this.parts.requester.fates.of(item) === "Lost";
   }
 
-  /** Shows the record each commit that may be one of `queue`, or may overrule one. */
+  /** Shows the record each commit that may be one of `queue`, or may purge one. */
   private async readFor(stream: Hash, queue: readonly Item[], breaks: number): Promise<void> {
     const { reader, requester } = this.parts;
     const { record, fates } = requester;
@@ -138,7 +146,7 @@ export class Reviewer {
     const latest = repeats.length > 0 ? Infinity : Math.max(...sought.map(deadlineOf));
     const ofMessages = sought.every(({ kind }) => kind === "Message");
     for await (const page of reader.pages(stream, next, 2n ** 64n - 1n, never(), { ofMessages })) {
-      noteCommits(record, requester.userKey, breaks === requester.breaks ? requester.chain : null, page, fates.isKept);
+      this.parts.erasures.noteCommits(breaks, page);
       next = (page.at(-1)?.position ?? next - 1n) + 1n;
       if (page.some(({ header }) => header.time > latest)) break;
     }

@@ -8,8 +8,8 @@ import type { Refusal } from "../../wire/frames.js";
 import type { Hash } from "../../wire/state.js";
 import { smaller } from "../progress.js";
 import { survivors } from "../purges.js";
-import { epochOf, mayNameEpoch } from "../record/decisions.js";
 import { type Item, isCreation, meant, type Status } from "../record/item.js";
+import { epochOf, mayNameEpoch } from "../record/kinds.js";
 import { isSameContent } from "../record/rules.js";
 import type { GroupParts } from "../session.js";
 import { never } from "../timing.js";
@@ -22,7 +22,7 @@ export function headPosition({ reader, requester }: GroupParts, stream: Hash): b
 }
 
 export async function sign(parts: GroupParts, item: Item, deadline: number, breaks: number): Promise<void> {
-  const [{ record }, content] = [parts.requester, meant(item)];
+  const [{ record, fates }, content] = [parts.requester, meant(item)];
   if (!item.addressed || !content) return;
   // It ended with the key that made it.
   const { signer } = item.addressed.entry.annex;
@@ -34,7 +34,7 @@ export async function sign(parts: GroupParts, item: Item, deadline: number, brea
   // A loss has just set the heads aside. With none, no search could show that it has not landed.
   if (breaks !== parts.requester.breaks) return;
   if ("kind" in fitted)
-    return record.change(item, { status: fitted, isTold: fitted.kind === "Lost" && (item.isTold || !item.isPlain) });
+    return record.change(item, { ...fates.judging("Lost"), status: fitted, isTold: fitted.kind === "Lost" });
   const [addressed, head] = [
     signed(parts, item.stream, fitted),
     isCreation(item) ? 0n : headPosition(parts, item.stream),

@@ -3,18 +3,20 @@
 
 import { isChannel } from "../../rules/channels.js";
 import { countLessPurges } from "../../rules/counts.js";
-import { type Marker, mergeMarkers, prefixOf } from "../../rules/markers.js";
+import { type Marker, mergeMarkers } from "../../rules/markers.js";
 import type { StreamState, StreamView } from "../../verify/snapshot.js";
-import type { Channel, Hash } from "../../wire/state.js";
+import type { Channel, Hash, Key } from "../../wire/state.js";
 import { listChannels } from "../channels.js";
 import { Refused } from "../errors.js";
 import type { Group } from "../group.js";
-import { larger } from "../progress.js";
+import { larger, smaller } from "../progress.js";
 import { pause, within } from "../timing.js";
-import { messagesBefore, ofOthers, unreadRange } from "./rules.js";
+import { firstUnread, lastOwn, markerNames, marking, messagesBefore, nextOf, ofOthers, unreadRange } from "./rules.js";
 
 /** How often a user who is out of a group asks whether another device has joined it. Outsiders have no tail. */
 const RETURN_PERIOD_MS = 60_000;
+/** How many of the last unread messages are read to find the user's own. */
+const OWN_SOUGHT_MAX = 1000;
 
 export interface Unread {
   readonly group: Hash;
@@ -22,17 +24,24 @@ export interface Unread {
   readonly name: string;
   /** Others' messages after the marker and the user's admission. Null once they are out of it. */
   readonly count: number | null;
+  /** The number of the group's last declared loss, or 0. When it changes, go through `Group.lost()`. */
+  readonly loss: number;
 }
+
+type Own = { readonly position: bigint; readonly time: number };
 
 interface Tally {
   readonly view: StreamView;
   state: StreamState;
   /** A first unread position, and the messages before it. */
   base: readonly [bigint, bigint] | undefined;
+  /** The user's unread messages from other devices, and the position up to which they were looked for. */
+  elsewhere: { own: readonly Own[]; end: bigint };
 }
 
 export interface Board {
   readonly signal: AbortSignal;
+  readonly user: Key;
   held(): readonly Marker[];
   /** A marker has moved. */
   marked(): void;
@@ -44,6 +53,8 @@ export class Counter {
   private readonly streams = new Map<Hash, Tally>();
   private readonly copy: Group;
   private channels: { root?: Hash | undefined; rows: ReadonlyMap<Hash, Channel> } = { rows: new Map() };
+  /** The number of the last loss that the group itself has been shown. */
+  private loss = 0;
   private round = new AbortController();
   /** Counts are made in turn, so that no older one is told last. */
   private counting: Promise<void> = Promise.resolve();
@@ -102,14 +113,22 @@ export class Counter {
     const session = await this.copy.resume({ mode: "Heads", screen: 0, signal }).catch((error: unknown) => {
       if (!(error instanceof Refused && error.refusal === "NoAccess")) throw error;
     });
+    if (!session) await this.passLossOn(false);
     for await (const event of session ?? []) {
       if (event.kind === "Reconnecting") this.problem = event.cause;
       if (event.kind === "StreamRemoved") this.drop([event.stream]);
       if (event.kind === "Snapshot") {
+        await this.passLossOn(event.snapshot.streams.length > 0);
         const views = new Map(event.snapshot.streams.map((view) => [view.state.head.stream, view]));
         this.drop([...this.streams.keys()].filter((stream) => !views.has(stream)));
         for (const [stream, view] of views)
-          this.streams.set(stream, { view, state: view.state, base: this.streams.get(stream)?.base });
+          this.streams.set(stream, {
+            base: undefined,
+            elsewhere: { own: [], end: 0n },
+            ...this.streams.get(stream),
+            view,
+            state: view.state,
+          });
         this.problem = null;
         await this.nameChannels();
         await this.recount();
@@ -122,6 +141,20 @@ export class Counter {
       }
     }
     return session !== undefined;
+  }
+
+  /** Has the group itself meet a loss that its copy has, so that it repeats erasures and lists the rest. */
+  private async passLossOn(isMember: boolean): Promise<void> {
+    const [{ group }, loss] = [this, this.copy.chain?.current.loss ?? 0];
+    if (loss === this.loss) return;
+    this.loss = loss;
+    // A failure leaves the rest to the group's next call.
+    await group
+      .aside()
+      .meetLoss(this.copy)
+      .catch(() => {});
+    // A user who is out has no other stream to be told by.
+    if (!isMember) this.board.tell({ group: group.id, stream: group.id, name: "", count: null, loss });
   }
 
   /** A failure has the group opened again. */
@@ -137,33 +170,50 @@ export class Counter {
   private async count(stream: Hash): Promise<void> {
     const [{ group, board }, tally] = [this, this.streams.get(stream)];
     if (!tally || board.signal.aborted) return;
-    const isIts = (marker: Marker) => marker.stream === prefixOf(stream);
-    const [own, shared] = [group.markers.find(isIts)?.next ?? 0n, board.held().find(isIts)];
-    if (shared && shared.next > own) group.markers = mergeMarkers(group.markers, [shared]);
     const [{ numbering, storedMember }, { tip, settings }] = [tally.view, tally.state];
     // No commit of a channel is the user's admission.
     const admitted = isChannel(stream) ? larger(storedMember.floor - 1n, 0n) : storedMember.joined;
-    const { start, end } = unreadRange(numbering, larger(own, shared?.next ?? 0n), admitted, tip.tree.size);
+    const names = markerNames(stream, numbering);
+    const shared = board.held().filter((it) => names.includes(it.stream) && it.next > nextOf(group.markers, it.stream));
+    if (shared.length > 0) group.markers = mergeMarkers(group.markers, shared);
+    const [marked, ownEnd] = [firstUnread(group.markers, stream, numbering), nextOf(group.markers, lastOwn(stream))];
+    const { start, end } = unreadRange(numbering, marked, admitted, tip.tree.size);
     const total = countLessPurges(tip.messages);
     const known = start >= end ? total : tally.base?.[0] === start ? tally.base[1] : null;
     const before = known ?? (await this.messagesBefore(stream, start)) ?? total;
     tally.base = start <= end ? [start, before] : undefined;
-    const kept = group.aside().fates.messagesIn(stream, start, end);
-    const written = kept.filter(({ position }) => numbering.has(position));
-    const count = ofOthers(
-      total - before,
-      kept.map((it) => it.position),
-      { start, end },
-      numbering,
-    );
-    // The user's other devices cannot tell whose these are.
-    if (count === 0 && written.length > 0) {
-      const past = written.map(({ position, time }) => ({ stream: prefixOf(stream), next: position + 1n, time }));
-      group.markers = mergeMarkers(group.markers, past);
+    await this.findOwn(tally, start, smaller(ownEnd, end));
+    const all = [...group.aside().fates.messagesIn(stream, start, end), ...tally.elsewhere.own];
+    const count = ofOthers(total - before, [...new Set(all.map((it) => it.position))], { start, end }, numbering);
+    const last = all
+      .filter((it) => numbering.has(it.position))
+      .sort((one, other) => Number(one.position - other.position))
+      .at(-1);
+    if (last && (count === 0 || last.position >= ownEnd)) {
+      const { position, time } = last;
+      const markers =
+        count === 0
+          ? marking(stream, numbering, position, time)
+          : [{ stream: lastOwn(stream), next: position + 1n, time }];
+      group.markers = mergeMarkers(group.markers, markers);
       board.marked();
     }
     const { name } = this.channels.rows.get(stream) ?? settings;
-    if (this.streams.has(stream)) board.tell({ group: group.id, stream, name, count });
+    if (this.streams.has(stream)) board.tell({ group: group.id, stream, name, count, loss: this.loss });
+  }
+
+  /** Headers do not show whose they are. So a marker follows the user's last, and up to there they are read. */
+  private async findOwn(tally: Tally, unread: bigint, end: bigint): Promise<void> {
+    const [start, own] = [
+      larger(unread, tally.elsewhere.end),
+      tally.elsewhere.own.filter((it) => it.position >= unread),
+    ];
+    if (start < end) {
+      const window = { kind: "MessagesBefore", start, end, count: OWN_SOUGHT_MAX } as const;
+      for (const { position, header, entry } of (await this.copy.read(tally.state.head.stream, window)).page)
+        if (entry?.author === this.board.user && header.class === "Message") own.push({ position, time: header.time });
+    }
+    tally.elsewhere = { own, end: larger(tally.elsewhere.end, end) };
   }
 
   private async messagesBefore(stream: Hash, start: bigint): Promise<bigint | undefined> {
@@ -177,7 +227,7 @@ export class Counter {
         ? (this.channels.rows.get(stream) ?? this.streams.get(stream)?.state.settings)?.name
         : undefined;
       this.streams.delete(stream);
-      if (name !== undefined) this.board.tell({ group: this.group.id, stream, name, count: null });
+      if (name !== undefined) this.board.tell({ group: this.group.id, stream, name, count: null, loss: this.loss });
     }
   }
 }

@@ -1,7 +1,7 @@
 // Unread counts for all of a user's groups, with read markers that their devices share.
 
 import { hash } from "../../rules/hashes.js";
-import { type Marker, mergeMarkers, prefixOf, sharedWith } from "../../rules/markers.js";
+import { type Marker, mergeMarkers, sharedWith } from "../../rules/markers.js";
 import { decode, u64 } from "../../wire/bcs.js";
 import type { Hash } from "../../wire/state.js";
 import type { User } from "../directory.js";
@@ -9,6 +9,7 @@ import type { Group } from "../group.js";
 import { soleCall } from "../sole-call.js";
 import { sleep } from "../timing.js";
 import { Counter, type Unread } from "./counter.js";
+import { marking } from "./rules.js";
 
 /** How often markers are exchanged with the home, while any has moved or anything is unread. */
 const SYNC_PERIOD_MS = 15_000;
@@ -16,7 +17,7 @@ const SYNC_PERIOD_MS = 15_000;
 const EXCHANGES_MAX = 4;
 
 /**
- * Yields each stream's count once, and then whenever it or its name changes. Leaving the loop closes it. Through a
+ * Yields each stream's count once, and then whenever it, its name or its loss changes. Leaving the loop closes it. Through a
  * home all groups share its connection. It moves no cursor, and works beside open sessions.
  */
 export class Inbox implements AsyncIterable<Unread> {
@@ -36,7 +37,13 @@ export class Inbox implements AsyncIterable<Unread> {
     private readonly groups: readonly Group[],
   ) {
     const marked = () => this.marks.made++;
-    const board = { signal: this.closed.signal, held: () => this.held.markers, marked, tell: this.tell.bind(this) };
+    const board = {
+      signal: this.closed.signal,
+      user: user.key.public,
+      held: () => this.held.markers,
+      marked,
+      tell: this.tell.bind(this),
+    };
     this.counters = new Map(groups.map((group) => [group.id, new Counter(group, board)]));
     void this.keepInSync();
     for (const counter of this.counters.values()) void counter.run();
@@ -61,8 +68,9 @@ export class Inbox implements AsyncIterable<Unread> {
   markRead(group: Hash, commit: { stream: Hash; position: bigint; header: { time: number } }): void {
     const counter = this.counters.get(group);
     if (!counter) throw new RangeError("that group is not in this inbox");
-    const marker = { stream: prefixOf(commit.stream), next: commit.position + 1n, time: commit.header.time };
-    counter.group.markers = mergeMarkers(counter.group.markers, [marker]);
+    const numbering = counter.group.aside().losses.numbering(commit.stream);
+    const markers = marking(commit.stream, numbering, commit.position, commit.header.time);
+    counter.group.markers = mergeMarkers(counter.group.markers, markers);
     this.marks.made++;
     void counter.recount([commit.stream]);
   }
@@ -122,7 +130,7 @@ export class Inbox implements AsyncIterable<Unread> {
 
   private tell(unread: Unread): void {
     const before = this.counts.get(unread.stream);
-    if (before?.count === unread.count && before.name === unread.name) return;
+    if (before?.count === unread.count && before.name === unread.name && before.loss === unread.loss) return;
     if (unread.count === null) this.counts.delete(unread.stream);
     else this.counts.set(unread.stream, unread);
     this.untold.set(unread.stream, unread);

@@ -4,7 +4,8 @@ import { type Numbering, positionIn } from "../../rules/positions.js";
 import type { Chain } from "../../verify/chain.js";
 import type { Addressed } from "../../wire/entries.js";
 import type { Hash } from "../../wire/state.js";
-import { type Item, isCreation, isWaiting, type Landing, meant, sentAt, unsigned } from "./item.js";
+import { type Change, type Item, isCreation, isErasure, isWaiting, type Landing, sentAt, unsigned } from "./item.js";
+import { LIFETIME_S } from "./kinds.js";
 import type { WriteRecord } from "./record.js";
 import { FATES, type Fate, fateOf } from "./rules.js";
 
@@ -12,11 +13,11 @@ const WANTS_OF_RIGHTS = ["NotAllowed", "Guarded", "NoAccess", "NotMember", "Unkn
 
 /** One of the user's own commits that a declared loss has taken. */
 export interface Lost {
-  /** Where it was last. No other commit will have this position. */
+  /** Where it was last. For an outbox's message that got no receipt, the stream's head when it left. */
   readonly position: bigint;
   readonly time: number;
   readonly addressed: Addressed;
-  /** If not, it is later than the copy, and its stream has not been shown since or cannot be read. */
+  /** If not, it may be saved: it is later than the copy in a stream that the user cannot read now. Or it got no receipt, and may never have landed. */
   readonly isCertain: boolean;
 }
 
@@ -55,60 +56,69 @@ export class Fates {
     return FATES.findLast((fate) => fates.includes(fate));
   }
 
-  readonly isKept = (item: Item): boolean => this.of(item) === "Kept";
-
+  /** Whether a loss may have taken its commits, or a message that had left for one and got no answer. */
   mayBeLost(item: Item): boolean {
-    const fate = this.of(item);
-    return item.status.kind !== "Discarded" && (fate === "Lost" || fate === "Doubtful");
+    const [fate, { kind, status, judged }] = [this.of(item), item];
+    if (!fate) return kind === "Message" && status.kind === "Unknown" && judged !== null;
+    return status.kind !== "Discarded" && (fate === "Lost" || fate === "Doubtful");
   }
 
   /** Whether it has been taken up since the last loss. */
-  private isJudged({ judged }: Item): boolean {
+  isJudged({ judged }: Item): boolean {
     return judged !== null && this.sight.chain?.continues(judged) === true;
   }
 
-  /** Whether a loss may have taken it, and it has not been taken up since. Each loss may bring back what a removal was about. */
+  /** Gives an item the status `kind`, as taken up in the present tenure. */
+  judging(kind: "Waiting" | "Lost" | "Unknown"): Change {
+    return { status: { kind }, judged: this.sight.chain?.current.record ?? null, isTold: false };
+  }
+
+  /**
+   * Whether a loss may have taken it, and it has not been taken up since. Each loss may bring back what an erasure was
+   * about, even one that had found nothing to erase.
+   */
   isDue(item: Item): boolean {
-    if (isWaiting(item) || !this.mayBeLost(item)) return false;
-    return item.status.kind === "Sent" || (item.kind === "Removal" && !this.isJudged(item));
+    if (isWaiting(item)) return false;
+    if (item.status.kind === "Sent") return this.mayBeLost(item);
+    return isErasure(item) && !this.isJudged(item) && (item.status.kind === "Lost" || this.mayBeLost(item));
   }
 
   /** The write as `lost` lists it, if it does. */
   listed(item: Item): Lost | null {
-    const [{ addressed }, last] = [item, item.landings.at(-1)];
-    // A later copy may give it something to do again. A removal is then taken up unasked.
-    const isTold = item.isTold && (item.isMoot || item.kind === "Removal" || this.isJudged(item));
-    const isUsersChoice = item.isPlain || (item.kind === "Message" && this.sight.user.asksBeforeRepeating);
-    if (!addressed || !last || !isUsersChoice || isTold || !this.mayBeLost(item)) return null;
+    const { addressed, landings, unanswered, since, lastDeadline } = item;
+    // A later copy may give it something to do again.
+    const isTold = item.isTold && (item.isMoot || isErasure(item) || this.isJudged(item));
+    const isOutboxs = !item.isPlain && (isWaiting(item) || !this.sight.user.asksBeforeRepeating);
+    if (!addressed || isOutboxs || isTold || !this.mayBeLost(item)) return null;
     const { content } = addressed.entry;
     // The chain outlives the stream's commit.
     if (content.kind === "PassOwnership" && content.record && content.user === this.sight.chain?.owner) return null;
-    return { position: last.position, time: last.time, addressed, isCertain: this.of(item) === "Lost" };
+    const { position, time } = landings.at(-1) ?? { position: unanswered ?? since, time: lastDeadline - LIFETIME_S };
+    return { position, time, addressed, isCertain: this.of(item) === "Lost" };
   }
 
-  /** Removals first. All else keeps its order. */
   lost(): Lost[] {
-    const rank = ({ kind }: Item) => Number(kind !== "Removal");
-    const ordered = this.record.all().sort((one, other) => rank(one) - rank(other));
-    return ordered.flatMap((item) => this.listed(item) ?? []);
+    return this.record.all().flatMap((item) => this.listed(item) ?? []);
   }
 
-  /** Each stream's lost removals whose repeat has failed for want of another lost commit. */
-  thwarted(): Map<Hash, Item[]> {
-    const all = new Map<Hash, Item[]>();
-    for (const item of this.record.all().filter(({ kind, isMoot }) => kind === "Removal" && !isMoot)) {
-      const [failure, kind] = [
-        item.status.kind === "Refused" ? item.status.refusal : item.status.kind,
-        meant(item)?.kind,
-      ];
-      const mayPass = failure === "NoSuchTarget" ? kind === "Kick" : kind && WANTS_OF_RIGHTS.includes(failure);
-      if (mayPass && this.mayBeLost(item) && !all.get(item.stream)?.push(item)) all.set(item.stream, [item]);
-    }
-    return all;
+  /** The erasures in `stream` whose repeat has failed for want of the user's place or role. */
+  thwarted(stream: Hash): Item[] {
+    return this.record.all().filter((item) => {
+      const failure = item.status.kind === "Refused" ? item.status.refusal : item.status.kind;
+      return item.stream === stream && WANTS_OF_RIGHTS.includes(failure) && isErasure(item) && this.mayBeLost(item);
+    });
+  }
+
+  /** The first lost ban, kick or revocation that has been neither tried again nor dismissed. Whoever it shut out could read the writes behind it. */
+  firstUndecided(): Item | undefined {
+    return this.record.all().find((item) => {
+      if (item.kind !== "Removal" || !item.addressed || isErasure(item) || this.of(item) !== "Lost") return false;
+      return ["Refused", "OverQuota"].includes(item.status.kind) ? !this.isJudged(item) : !item.isMoot;
+    });
   }
 
   /** The write that has been at `position`. */
-  at(stream: Hash, position: bigint): Item | undefined {
+  private at(stream: Hash, position: bigint): Item | undefined {
     return this.record
       .all()
       .findLast(({ landings }) => landings.some((it) => it.stream === stream && it.position === position));

@@ -1,11 +1,11 @@
 // One write of the user's, from its first signing to its last landing.
 
-import { authorHash } from "../../rules/entry.js";
+import { authorHash, classOf } from "../../rules/entry.js";
 import { bool, choice, type Infer, list, option, string, struct, u32, u64, variants } from "../../wire/bcs.js";
 import { Addressed, Content } from "../../wire/entries.js";
 import { Quota, Refusal } from "../../wire/frames.js";
 import { Hash } from "../../wire/state.js";
-import { kindOf } from "./decisions.js";
+import { kindOf } from "./kinds.js";
 import { outranks, UNSIGNED } from "./rules.js";
 
 const Status = variants({
@@ -55,9 +55,9 @@ export const Item = struct({
   intent: option(Content),
   /** Ascending. It is lost only if all are. */
   landings: list(Landing),
-  /** Its text was purged, or a later decision overrules it. It is never sent again. */
+  /** Its text was purged, or it ended with a replaced key. It is never sent again. */
   isMoot: bool,
-  /** What began the tenure in which it was last taken up as lost. */
+  /** What began the tenure in which it was last taken up as lost, or asked for again. */
   judged: option(Hash),
   /** The user has been told that it needs no repeat after this loss. */
   isTold: bool,
@@ -101,6 +101,11 @@ export function meant({ addressed, intent }: Item): Content | null {
   return addressed && (intent ?? addressed.entry.content);
 }
 
+/** Whether it is a purge or a retraction. Nothing reverses those, so they are repeated unasked. */
+export function isErasure({ addressed }: Item): boolean {
+  return addressed !== null && classOf(addressed.entry.content) === "Purge";
+}
+
 /** Whether it waits for the application to retry or discard it. */
 export function hasFailed({ status, isMoot, isTold }: Item): boolean {
   return !["Waiting", "Sent", "Discarded"].includes(status.kind) && !isMoot && !isTold;
@@ -123,22 +128,14 @@ export function unsigned({ addressed }: Item): Change {
   };
 }
 
-function reworded({ stream, entry }: Addressed, content: Content): Change {
-  const annex = { ...entry.annex, covers: entry.annex.covers.map(() => null) };
-  return { unanswered: null, addressed: { stream, entry: { ...entry, content, annex, deadline: UNSIGNED } } };
-}
-
-/** A ban that was lifted has still put its user out. */
-export function overruled({ addressed }: Item): Change {
-  if (addressed?.entry.content.kind !== "Ban") return { isMoot: true };
-  return reworded(addressed, { kind: "Kick", user: addressed.entry.content.user });
-}
-
 /** A join loses only its name. */
 export function withdrawn({ addressed }: Item): Change {
   if (addressed?.entry.content.kind !== "Join") return { ...FORGOTTEN, isMoot: true };
-  const { content } = addressed.entry;
-  return content.profile.name ? reworded(addressed, { ...content, profile: { ...content.profile, name: "" } }) : {};
+  const [{ stream, entry }, old] = [addressed, addressed.entry.content];
+  if (!old.profile.name) return {};
+  const content = { ...old, profile: { ...old.profile, name: "" } };
+  const annex = { ...entry.annex, covers: entry.annex.covers.map(() => null) };
+  return { unanswered: null, addressed: { stream, entry: { ...entry, content, annex, deadline: UNSIGNED } } };
 }
 
 export function sentAt({ status }: Item, { position, stream, record }: Landing): Change {

@@ -1,7 +1,6 @@
 // What the record learns from requests, verdicts and the commits that the user is shown.
 
 import { authorHash, classOf } from "../../rules/entry.js";
-import { hash } from "../../rules/hashes.js";
 import { isAuthorsText } from "../../rules/moderation.js";
 import { indexOf } from "../../rules/positions.js";
 import { isStripped, singlesOut } from "../../rules/text.js";
@@ -12,23 +11,9 @@ import type { Addressed, Content, Entry } from "../../wire/entries.js";
 import type { Refusal } from "../../wire/frames.js";
 import type { Hash, Key } from "../../wire/state.js";
 import { smaller } from "../progress.js";
-import { isLater, outlasts, overrules } from "./decisions.js";
-import {
-  FORGOTTEN,
-  type Item,
-  type Landing,
-  meant,
-  newItem,
-  overruled,
-  sentAt,
-  withdrawn,
-  withLanding,
-} from "./item.js";
+import { FORGOTTEN, type Item, type Landing, meant, newItem, sentAt, withdrawn, withLanding } from "./item.js";
 import type { WriteRecord } from "./record.js";
-import { isFinal, isSameContent } from "./rules.js";
-
-/** Whether a write's commit is known to have survived the losses so far. */
-type IsKept = (item: Item) => boolean;
+import { isFinal } from "./rules.js";
 
 function findOrPush(record: WriteRecord, own: Addressed): Item {
   return record.find(authorHash(own.entry)) ?? record.push(newItem(null, own));
@@ -60,11 +45,8 @@ export function noteRefusal(record: WriteRecord, own: Addressed, refusal: Refusa
     record.change(item, { ...FORGOTTEN, status: { kind: "Refused", refusal }, unanswered: null });
 }
 
-export function noteReceipt(record: WriteRecord, own: Addressed, landing: Landing, isKept: IsKept): void {
-  const item = findOrPush(record, own);
-  noteLanding(record, item, landing);
-  // A repeat overrules only what came before its first time.
-  noteDecision(record, own, isKept, (it) => it.position < (item.landings[0] ?? landing).position);
+export function noteReceipt(record: WriteRecord, own: Addressed, landing: Landing): void {
+  noteLanding(record, findOrPush(record, own), landing);
   notePurge(record, own.stream, own.entry.content);
 }
 
@@ -80,102 +62,45 @@ export function noteJoins(
   chain: Chain,
   joins: readonly Addressed[],
   { streams, refusals }: Snapshot,
-  isKept: IsKept,
 ): void {
-  for (const [at, join] of joins.entries()) {
+  for (const join of joins.filter((_, at) => refusals[at] === null)) {
     const { stream } = join;
-    const view = streams.find(({ state }) => state.head.stream === stream);
-    if (!view) continue;
-    const [position, time] = [view.member.joined, view.member.joined_at];
-    if (refusals[at] === null)
-      noteReceipt(record, join, { position, time, stream, record: chain.current.record }, isKept);
-    // A member's join commits nothing, but is their latest word.
-    else record.changeAll((it) => it.stream === stream && meant(it)?.kind === "Leave" && { isMoot: true });
+    const member = streams.find(({ state }) => state.head.stream === stream)?.member;
+    if (member)
+      noteReceipt(record, join, {
+        position: member.joined,
+        time: member.joined_at,
+        stream,
+        record: chain.current.record,
+      });
     record.trim();
   }
 }
 
-/** A lost return needed no repeat while the removal before it was lost too. It does once that is back. */
-export function recallReturns(record: WriteRecord, wide: Hash, { streams }: Snapshot): void {
-  record.changeAll((item) => {
-    const { isTold, status, stream } = item;
-    return (
-      isTold &&
-      status.kind === "Refused" &&
-      status.refusal === "AlreadyMember" &&
-      ["Join", "Accept"].includes(meant(item)?.kind ?? "") &&
-      !streams.some(({ state }) => state.head.stream === stream) &&
-      !record.all().some((it) => [wide, stream].includes(it.stream) && meant(it)?.kind === "Leave") && { isTold: false }
-    );
-  });
-}
-
-/** Takes verified commits. There is no `chain` if a loss has come since they were read. */
-export function noteCommits(
+/** Takes a verified commit. There is no `chain` if a loss has come since it was read. */
+export function noteCommit(
   record: WriteRecord,
   user: Key,
   chain: Chain | null,
-  commits: readonly Commit[],
-  isKept: IsKept,
+  { stream, position, header, entry }: Commit,
 ): void {
-  for (const { stream, position, header, entry } of commits) {
-    const own = !entry || entry.author === user ? record.find(header.author) : undefined;
-    const tenure = chain?.tenures[header.tenure];
-    if (own && tenure) noteLanding(record, own, { position, time: header.time, stream, record: tenure.record });
-    if (own && (!entry || isStripped(entry))) record.change(record.latest(own) ?? own, withdrawn(own));
-    if (!entry) continue;
-    notePurge(record, stream, entry.content);
-    const first = own?.landings[0];
-    const isEarlier = (it: Landing) => (first ? it.position < first.position : isLater(position, entry.salt, it));
-    noteDecision(record, { stream, entry }, (it) => !chain || isKept(it), isEarlier);
-    if (first || entry.author !== user) continue;
-    noteRetraction(record, entry);
-    followRetracted(record, { stream, entry }, position);
-  }
+  const own = !entry || entry.author === user ? record.find(header.author) : undefined;
+  const tenure = chain?.tenures[header.tenure];
+  if (own && tenure) noteLanding(record, own, { position, time: header.time, stream, record: tenure.record });
+  if (own && (!entry || isStripped(entry))) record.change(record.latest(own) ?? own, withdrawn(own));
+  if (entry) notePurge(record, stream, entry.content);
+  if (entry?.author === user) noteRetraction(record, entry);
 }
 
-const undoes = ({ addressed }: Item, later: Entry) => addressed !== null && overrules(later, addressed.entry);
-
-function noteDecision(
-  record: WriteRecord,
-  { stream, entry }: Addressed,
-  isKept: IsKept,
-  isEarlier: (first: Landing) => boolean,
-): void {
-  if (classOf(entry.content) !== "State") return;
-  record.changeAll((it) => {
-    if (it.stream !== stream || !undoes(it, entry) || !it.landings.slice(0, 1).some(isEarlier)) return false;
-    const lasts = it.addressed !== null && outlasts(it.addressed.entry.content, entry.content) && isKept(it);
-    return lasts ? it.kind === "Removal" && { kind: "Other" } : overruled(it);
-  });
+/** Has the erasure `draft` wait, unless the user has made one of that `position`. Says whether it does. */
+export function eraseAgain(record: WriteRecord, draft: Addressed, position: bigint): boolean {
+  if (record.all().some((it) => it.stream === draft.stream && purges(meant(it), position))) return false;
+  record.push({ ...newItem(null, draft), status: { kind: "Waiting" }, since: position });
+  return true;
 }
 
-/** Whether the user has decided otherwise since, by a write whose outcome is not known. */
-export function mayBeOverruled(record: WriteRecord, item: Item): boolean {
-  const decides = ({ number, stream, status, addressed }: Item) =>
-    number > item.number &&
-    stream === item.stream &&
-    status.kind === "Unknown" &&
-    addressed !== null &&
-    undoes(item, addressed.entry) &&
-    !isSameContent(addressed.entry.content, meant(item));
-  return item.landings.length > 0 && record.all().some(decides);
-}
-
-/** Another device has sent again what this one had retracted. */
-function followRetracted(record: WriteRecord, { stream, entry }: Addressed, position: bigint): void {
-  const saltHash = hash.salt(entry.salt);
-  record.changeAll((item) => {
-    const old = item.stream === stream ? meant(item) : null;
-    return (
-      old?.kind === "Retract" &&
-      old.salt_hash === saltHash &&
-      old.position !== position && { intent: { ...old, position }, judged: null }
-    );
-  });
-}
-
-function purges(content: Content, position: bigint): boolean {
+export function purges(content: Content | null, position: bigint): boolean {
+  if (!content) return false;
   if (content.kind === "Purge" || content.kind === "Missing")
     return content.ranges.some(({ start, end }) => start <= position && position < end);
   return content.kind === "Retract"

@@ -6,7 +6,18 @@ import { type Infer, list, struct, u64 } from "../../wire/bcs.js";
 import type { Addressed, Entry } from "../../wire/entries.js";
 import type { Hash } from "../../wire/state.js";
 import { larger } from "../progress.js";
-import { type Change, FORGOTTEN, hasFailed, Item, isWaiting, keyOf, merged, newItem, sizeBytes } from "./item.js";
+import {
+  type Change,
+  FORGOTTEN,
+  hasFailed,
+  Item,
+  isErasure,
+  isWaiting,
+  keyOf,
+  merged,
+  newItem,
+  sizeBytes,
+} from "./item.js";
 
 /** How many of its last ids an outbox remembers. As many items may wait, and as many have failed. */
 const ITEMS_MAX = 1024;
@@ -125,8 +136,11 @@ export class WriteRecord {
     let ids = 0;
     for (const [key, item] of [...this.byKey].reverse()) {
       ids += Number(!item.isPlain);
-      if (!item.isPlain && (isWaiting(item) || hasFailed(item))) continue;
-      const [kind, bytes] = [item.landings.length > 0 ? item.kind : ("Unlanded" as const), sizeBytes(item)];
+      if (item.isPlain ? isWaiting(item) && isErasure(item) : isWaiting(item) || hasFailed(item)) continue;
+      const [kind, bytes] = [
+        item.landings.length > 0 || item.status.kind === "Lost" ? item.kind : ("Unlanded" as const),
+        sizeBytes(item),
+      ];
       const room = used.get(kind) ?? { count: 0, bytes: 0 };
       used.set(kind, room);
       room.bytes += bytes;

@@ -4,8 +4,8 @@ import { authorHash } from "../../rules/entry.js";
 import { type Infer, list, struct, u32, u64 } from "../../wire/bcs.js";
 import { Addressed } from "../../wire/entries.js";
 import { Hash } from "../../wire/state.js";
-import { kindOf } from "./decisions.js";
 import { type Landing, releasedFields, UNLANDED, withLanding } from "./item.js";
+import { kindOf } from "./kinds.js";
 import { noteReceipt } from "./notes.js";
 import { type SavedRecord, WriteRecord } from "./record.js";
 
@@ -34,6 +34,6 @@ export function recordOf({ own, outbox }: Infer<typeof ReleasedLists>): SavedRec
     const kind = addressed ? kindOf(addressed.entry.content) : "Message";
     record.push({ ...item, ...UNLANDED, isPlain: false, kind, addressed, landings, unanswered });
   }
-  for (const commit of own) noteReceipt(record, commit.addressed, landingOf(commit), () => true);
+  for (const commit of own) noteReceipt(record, commit.addressed, landingOf(commit));
   return record.saved();
 }

@@ -114,17 +114,20 @@ fn a_block_that_the_authority_no_longer_reads_for_a_home_still_obeys_a_purge() {
         let meter = scene.first.meter();
         assert_eq!(is_shown().await, [true; 6]);
         assert_eq!(meter.times_sent(home.key(), "PURGED"), 1);
+        assert_eq!(meter.calls(is_read).len(), 6);
         let ranges = vec![0..1, position..position + 1];
         scene
             .owner
             .write(scene.stream, guildhall_protocol::Content::Purge { ranges })
             .await
             .unwrap();
+        // A purge's author reads what it took.
+        let before = meter.calls(is_read).len();
         assert_eq!(is_shown().await, [false; 6]);
         // The store has the purge by now.
         sleep(seconds(35)).await;
         assert_eq!(is_shown().await, [false; 6]);
-        assert_eq!(meter.calls(is_read).len(), 18);
+        assert_eq!(meter.calls(is_read).len(), before + 12);
     });
 }
 

@@ -85,7 +85,7 @@ fn one_backup_restored_twice_uses_no_position_twice_and_each_client_repeats_what
         let backup = back_up(site).await;
         let mut tail = member.group.resume(&View::default()).await.unwrap();
         let unsaved = member.group.state();
-        // A device that writes anything repeats its removals first.
+        // A device that has lost a ban writes nothing.
         let phone = &owner.client().restore(owner.state());
         let said = scene.say("after the backup").await;
         let ban = phone.ban(stream, rude.id).await.unwrap().position();
@@ -104,13 +104,13 @@ fn one_backup_restored_twice_uses_no_position_twice_and_each_client_repeats_what
         let mut crashed = member.group.client().restore(unsaved).resume(&light).await.unwrap();
         assert_eq!(read_to(&mut crashed, stream, first).await.1, lost);
         tokio::try_join!(phone.snapshot(), owner.snapshot()).unwrap();
-        assert_eq!([phone, owner].map(lost_positions).concat(), [ban, purge, said]);
+        assert_eq!([phone, owner].map(lost_positions).concat(), [ban, said]);
 
         site.restore(&backup).await;
         let second = reopened(site).await;
         assert!(second > base);
         tokio::try_join!(phone.snapshot(), owner.snapshot()).unwrap();
-        assert_eq!([phone, owner].map(lost_positions).concat(), [ban, purge, said, first]);
+        assert_eq!([phone, owner].map(lost_positions).concat(), [ban, said, first]);
         rude.group.snapshot().await.unwrap();
         let mut last = 0;
         for device in [phone, owner] {
@@ -126,7 +126,7 @@ fn one_backup_restored_twice_uses_no_position_twice_and_each_client_repeats_what
         assert_eq!(lost, [said..second + said; 1]);
         assert_eq!(scene.audit().await, 1);
         let withheld = owner.read(stream, Window::From { start: secret, count: 1 }).await.unwrap();
-        assert_eq!(withheld.page[0].purged_by(), Some(second + said + 2));
+        assert_eq!(withheld.page[0].purged_by(), Some(second + said + 1));
         assert_eq!(
             (owner.take_incidents().iter().chain(&member.group.take_incidents()))
                 .filter(|it| matches!(
@@ -197,7 +197,7 @@ fn a_lost_entry_that_has_landed_again_is_not_repeated_and_an_old_one_is_signed_a
         for lost in owner.lost() {
             landed.push(owner.repeat(&lost).await.unwrap().is_some());
         }
-        assert_eq!(landed, [false, false, true]);
+        assert_eq!(landed, [true]);
         let page =
             owner.read(stream, Window::From { start: retracted, count: 9 }).await.unwrap().page;
         let contents = page[1..].iter().map(|it| it.entry().unwrap().content.clone());
@@ -223,7 +223,7 @@ fn an_outbox_repeats_what_each_loss_takes_once_and_nothing_that_was_retracted() 
         let early = back_up(site).await;
         say("a").await;
         let late = back_up(site).await;
-        let retraction = owner.retract(stream, say("retracted").await).await.unwrap();
+        owner.retract(stream, say("retracted").await).await.unwrap();
         say("b").await;
         // The later backup brings back the first "a", after the outbox has signed another.
         for (backup, wait_s) in [(early, 400), (late, 0)] {
@@ -235,7 +235,7 @@ fn an_outbox_repeats_what_each_loss_takes_once_and_nothing_that_was_retracted() 
             let page = owner.read(stream, Window::From { start, count: 99 }).await.unwrap().page;
             assert_eq!(texts(&page), ["kept", "a", "b"]);
             assert_eq!(outbox.get("retracted").unwrap().status, Status::Lost);
-            assert_eq!(lost_positions(&owner), [retraction.position()]);
+            assert_eq!(owner.lost(), []);
         }
     });
 }

@@ -115,7 +115,7 @@ fn a_commit_that_a_later_backup_brings_back_during_its_repeat_is_listed_when_it_
 }
 
 #[test]
-fn one_device_repeats_its_removals_and_then_its_messages_in_order_across_two_losses() {
+fn one_device_repeats_its_purge_and_then_the_rest_in_order_across_two_losses() {
     run(async {
         let (scene, _home, _witness) = witnessed().await;
         let (site, stream, owner) = (&scene.first, scene.stream, &scene.owner);
@@ -126,12 +126,13 @@ fn one_device_repeats_its_removals_and_then_its_messages_in_order_across_two_los
         owner.purge(stream, Vec::from([secret..secret + 1; 1])).await.unwrap();
         site.restore(&backup).await;
         reopened(site).await;
+        super::repeats::repeat_all(owner).await.unwrap();
         scene.say("after the first loss").await;
         site.restore(&backup).await;
         let base = reopened(site).await;
 
         owner.snapshot().await.unwrap();
-        assert_eq!(owner.lost().len(), 4);
+        assert_eq!(owner.lost().len(), 3);
         for lost in owner.lost() {
             owner.repeat(&lost).await.unwrap();
         }
@@ -144,7 +145,7 @@ fn one_device_repeats_its_removals_and_then_its_messages_in_order_across_two_los
         assert!(
             matches!(
                 contents[..],
-                [Loss { .. }, Ban { .. }, Purge { .. }, Message { .. }, Message { .. }]
+                [Loss { .. }, Purge { .. }, Message { .. }, Ban { .. }, Message { .. }]
             ),
             "{contents:?}"
         );

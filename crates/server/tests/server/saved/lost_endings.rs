@@ -1,35 +1,33 @@
 //! What a lost decision had ended stays ended after the repeats, though a later one that the same
 //! loss took had reversed the rest of it.
 
-use guildhall_client::{Client, Environment, Options, Status, View};
+use guildhall_client::{Client, Environment, Error, Options, Status, View};
 use guildhall_protocol::{Content, Keyring, Policy, Role, Setting};
 
 use super::repeats::{Memory, repeat_all};
 use crate::harness::*;
 
 #[test]
-fn a_lost_kick_and_return_leave_a_plain_member_whoever_repeats_first() {
-    for is_owner_first in [true, false] {
-        run(async {
-            let scene = Scene::new(Policy::Full).await;
-            let (member, owner) = (scene.member().await, &scene.owner);
-            scene.circle(&[&member]).await;
-            let role = Content::SetRole { user: member.id, role: Role::Moderator };
-            owner.write(scene.stream, role).await.unwrap();
-            let returned = async {
-                owner.kick(scene.stream, member.id).await.unwrap();
-                scene.join(&member).await;
-                owner.resume(&View::default()).await.unwrap();
-            };
-            scene.losing(returned).await;
-            for group in &[&member.group, owner, &member.group][usize::from(is_owner_first)..] {
-                repeat_all(group).await.unwrap();
-            }
-            let snapshot = member.group.snapshot().await.unwrap();
-            let roles = Vec::from_iter(snapshot.streams().iter().map(|it| it.member().role));
-            assert_eq!(roles, [Role::Member]);
-        });
-    }
+fn a_lost_kick_and_return_that_are_repeated_leave_a_plain_member() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (member, owner) = (scene.member().await, &scene.owner);
+        scene.circle(&[&member]).await;
+        let role = Content::SetRole { user: member.id, role: Role::Moderator };
+        owner.write(scene.stream, role).await.unwrap();
+        let returned = async {
+            owner.kick(scene.stream, member.id).await.unwrap();
+            scene.join(&member).await;
+            owner.resume(&View::default()).await.unwrap();
+        };
+        scene.losing(returned).await;
+        for group in [owner, &member.group] {
+            repeat_all(group).await.unwrap();
+        }
+        let snapshot = member.group.snapshot().await.unwrap();
+        let roles = Vec::from_iter(snapshot.streams().iter().map(|it| it.member().role));
+        assert_eq!(roles, [Role::Member]);
+    });
 }
 
 #[test]
@@ -50,30 +48,24 @@ fn a_lost_tightening_still_hides_what_came_before_a_lost_loosening() {
 }
 
 #[test]
-fn a_lost_demotion_ends_its_links_unless_the_later_promotion_is_back_first() {
-    for is_in_order in [true, false] {
-        run(async {
-            let scene = Scene::new(Policy::Full).await;
-            let (member, owner) = (scene.member().await, &scene.owner);
-            let set = |role| owner.write(scene.stream, Content::SetRole { user: member.id, role });
+fn a_lost_demotion_ends_its_links_although_a_promotion_follows() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (member, owner) = (scene.member().await, &scene.owner);
+        let set = |role| owner.write(scene.stream, Content::SetRole { user: member.id, role });
+        set(Role::Moderator).await.unwrap();
+        let link = member.group.invite(&[scene.stream], seconds(9999), None).await.unwrap();
+        let both = async {
+            set(Role::Member).await.unwrap();
             set(Role::Moderator).await.unwrap();
-            let link = member.group.invite(&[scene.stream], seconds(9999), None).await.unwrap();
-            let both = async {
-                set(Role::Member).await.unwrap();
-                set(Role::Moderator).await.unwrap();
-            };
-            scene.losing(both).await;
-            owner.snapshot().await.unwrap();
-            if !is_in_order {
-                owner.repeat(&owner.lost()[1]).await.unwrap();
-            }
-            repeat_all(owner).await.unwrap();
-            let snapshot = member.group.snapshot().await.unwrap();
-            assert_eq!(snapshot.streams()[0].member().role, Role::Moderator);
-            let joined = scene.user().group.join(&link, &View::default()).await;
-            assert!(joined.is_err() || !is_in_order);
-        });
-    }
+        };
+        scene.losing(both).await;
+        repeat_all(owner).await.unwrap();
+        let snapshot = member.group.snapshot().await.unwrap();
+        assert_eq!(snapshot.streams()[0].member().role, Role::Moderator);
+        let joined = scene.user().group.join(&link, &View::default()).await;
+        assert!(joined.is_err());
+    });
 }
 
 #[test]
@@ -95,13 +87,15 @@ fn an_outbox_does_not_bring_back_an_offer_that_it_withdrew() {
 }
 
 #[test]
-fn a_program_that_ends_on_its_receipt_still_repeats_a_lost_ban() {
+fn a_program_that_ends_on_its_receipt_still_knows_of_a_lost_ban() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
         let (pest, store) = (scene.member().await, Memory::of(&scene.owner));
         let ban = async { store.start(&scene.owner).await.ban(scene.stream, pest.id).await };
         scene.losing(ban).await.unwrap();
-        store.start(&scene.owner).await.send_text(scene.stream, "later").await.unwrap();
+        let later = store.start(&scene.owner).await;
+        assert_eq!(later.send_text(scene.stream, "later").await.err(), Some(Error::LostRemovals));
+        repeat_all(&later).await.unwrap();
         assert!(pest.group.snapshot().await.is_err());
     });
 }
@@ -135,6 +129,7 @@ fn a_lost_ban_is_repeated_at_a_server_that_still_goes_by_its_backups_time() {
         keeper.restore(&scene.first, &[0]).await;
         scene.first.server(0).reopen(true).await.unwrap();
         assert!(scene.owner.snapshot().await.unwrap().time() + 3000 < scene.wire(None).now());
+        repeat_all(&scene.owner).await.unwrap();
         let sent = scene.owner.send_text(scene.stream, "this follows the ban").await;
         assert!(sent.is_ok(), "{sent:?}");
         assert!(pest.group.send_text(scene.stream, "banned").await.is_err());

@@ -21,6 +21,7 @@ pub mod last_disks;
 pub mod losses;
 mod losses_in_calls;
 mod lost_endings;
+mod lost_erasures;
 pub mod lost_foundings;
 pub mod lost_sources;
 mod orders;

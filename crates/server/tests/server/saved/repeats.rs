@@ -1,4 +1,4 @@
-//! A repeat lands once, keeps its order, and undoes nothing that came later.
+//! A repeat lands once and keeps its order.
 
 use std::io;
 use std::sync::Arc;
@@ -68,7 +68,7 @@ async fn contents(scene: &Scene) -> Vec<Content> {
 }
 
 #[test]
-fn lost_removals_land_ahead_of_writes_that_were_signed_with_no_word_of_the_loss() {
+fn lost_removals_hold_up_writes_that_were_signed_with_no_word_of_the_loss() {
     for wait_s in [0, 150] {
         run(async {
             let (scene, _home, rude) = witnessed().await;
@@ -80,10 +80,14 @@ fn lost_removals_land_ahead_of_writes_that_were_signed_with_no_word_of_the_loss(
             sleep(seconds(wait_s)).await;
             owner.snapshot().await.unwrap();
             lose(&scene, &backup).await;
-            try_join_all(["a", "b"].map(|it| owner.send_text(stream, it))).await.unwrap();
+            let send = || try_join_all(["a", "b"].map(|it| owner.send_text(stream, it)));
+            assert_eq!(send().await.err(), Some(Error::LostRemovals));
+            assert_eq!(said(&scene, stream).await.len(), 0);
+            repeat_all(owner).await.unwrap();
+            send().await.unwrap();
             let all = contents(&scene).await;
             assert!(
-                matches!(&all[..], [.., Content::Ban { .. }, Content::Retract { .. }, _, _]),
+                matches!(&all[..], [.., Content::Retract { .. }, Content::Ban { .. }, _, _]),
                 "{all:?}"
             );
             assert_eq!(said(&scene, stream).await, ["a", "b"]);
@@ -92,7 +96,7 @@ fn lost_removals_land_ahead_of_writes_that_were_signed_with_no_word_of_the_loss(
 }
 
 #[test]
-fn a_repeat_undoes_no_later_decision_whoever_made_it() {
+fn no_later_decision_is_undone_unasked_whoever_made_it() {
     run(async {
         let (scene, _home, member) = witnessed().await;
         let (stream, owner) = (scene.stream, &scene.owner);
@@ -105,14 +109,15 @@ fn a_repeat_undoes_no_later_decision_whoever_made_it() {
         phone.set(stream, Setting::Topic("second".into())).await.unwrap();
         sleep(seconds(150)).await;
         lose(&scene, &backup).await;
+        repeat_all(&phone).await.unwrap();
         phone.ban(stream, member.id).await.unwrap();
         phone.unban(stream, member.id).await.unwrap();
         phone.set_name("new").await.unwrap();
         scene.join(&member).await;
-        for device in [owner, &phone] {
-            repeat_all(device).await.unwrap();
-            assert_eq!(device.lost(), []);
-        }
+        owner.resume(&View::default()).await.unwrap();
+        owner.outbox().add_text("waits", stream, "waits").await.unwrap();
+        sleep(seconds(200)).await;
+        assert_eq!(owner.lost().len(), 3);
         let shown = member.group.read(stream, Window::NONE).await.unwrap().stream;
         assert_eq!(shown.settings().topic, "second");
         assert_eq!(owner.snapshot().await.unwrap().streams()[0].member().profile.name, "new");
@@ -316,7 +321,7 @@ fn a_lifted_ban_and_a_kick_that_is_repeated_too_early_both_still_put_their_users
 }
 
 #[test]
-fn an_outboxs_repeat_does_not_pass_for_a_later_decision() {
+fn an_outbox_lists_a_lost_setting_and_leaves_the_later_one() {
     run(async {
         let (scene, _home, _) = witnessed().await;
         let (stream, outbox) = (scene.stream, scene.owner.outbox());
@@ -326,9 +331,13 @@ fn an_outboxs_repeat_does_not_pass_for_a_later_decision() {
         sleep(seconds(5)).await;
         phone.set(stream, Setting::Topic("new".into())).await.unwrap();
         lose(&scene, &backup).await;
+        repeat_all(&phone).await.unwrap();
         scene.owner.snapshot().await.unwrap();
         sleep(seconds(5)).await;
-        repeat_all(&phone).await.unwrap();
+        assert_eq!(
+            (outbox.get("topic").unwrap().status, scene.owner.lost().len()),
+            (Status::Lost, 1)
+        );
         assert_eq!(phone.snapshot().await.unwrap().streams()[0].settings().topic, "new");
     });
 }
@@ -354,7 +363,7 @@ fn a_bot_can_answer_again_once_a_newcomer_with_a_retracted_name_has_repeated_the
         scene.owner.snapshot().await.unwrap();
         sleep(seconds(5)).await;
         newcomer.group.snapshot().await.unwrap_err();
-        newcomer.group.repeat(&newcomer.group.lost().pop().unwrap()).await.unwrap();
+        newcomer.group.repeat(&newcomer.group.lost()[0]).await.unwrap();
         assert_eq!(newcomer.group.snapshot().await.unwrap().streams()[0].member().profile.name, "");
         assert_eq!(answer().await, left);
     });
@@ -417,8 +426,10 @@ fn an_outbox_lists_a_lost_message_whose_purge_it_may_have_missed_and_leaves_the_
         lose(&scene, &backup).await;
         bot.snapshot().await.unwrap();
         let lost = bot.lost();
-        assert_eq!(lost.len(), 4);
-        bot.repeat(&lost[3]).await.unwrap();
+        assert_eq!(lost.len(), 5);
+        for it in &lost[3..] {
+            bot.repeat(it).await.unwrap();
+        }
         sleep(seconds(200)).await;
         assert_eq!(said(&scene, scene.stream).await, [""; 0]);
         bot.dismiss(&lost[0]);
@@ -435,7 +446,7 @@ fn an_outbox_lists_a_lost_message_whose_purge_it_may_have_missed_and_leaves_the_
 }
 
 #[test]
-fn a_ban_that_was_refused_once_goes_ahead_of_a_write_after_its_authors_role_is_back() {
+fn a_ban_that_was_refused_holds_nothing_up_and_stays_listed_until_its_authors_role_is_back() {
     run(async {
         let (scene, _home, moderator) = witnessed().await;
         let (stream, rude) = (scene.stream, scene.member().await);
@@ -444,33 +455,11 @@ fn a_ban_that_was_refused_once_goes_ahead_of_a_write_after_its_authors_role_is_b
         promote().await.unwrap();
         moderator.group.ban(stream, rude.id).await.unwrap();
         lose(&scene, &backup).await;
+        repeat_all(&moderator.group).await.unwrap_err();
         moderator.group.send_text(stream, "one").await.unwrap();
         promote().await.unwrap();
-        moderator.group.send_text(stream, "two").await.unwrap();
+        repeat_all(&moderator.group).await.unwrap();
         assert_eq!(rude.group.snapshot().await.err(), Some(Error::NotMember));
-    });
-}
-
-#[test]
-fn a_kick_that_found_nobody_goes_ahead_of_a_write_after_the_lost_join_is_repeated() {
-    run(async {
-        let (scene, _home, _) = witnessed().await;
-        let backup = back_up(&scene.first).await;
-        let (kicked, lifted) = (scene.member().await, scene.member().await);
-        sleep(seconds(5)).await;
-        scene.owner.kick(scene.stream, kicked.id).await.unwrap();
-        scene.owner.ban(scene.stream, lifted.id).await.unwrap();
-        scene.owner.unban(scene.stream, lifted.id).await.unwrap();
-        lose(&scene, &backup).await;
-        scene.say("one").await;
-        for lost in scene.owner.lost() {
-            drop(scene.owner.repeat(&lost).await);
-        }
-        for user in [&kicked, &lifted] {
-            repeat_all(&user.group).await.unwrap();
-            scene.say("two").await;
-            assert_eq!(user.group.snapshot().await.err(), Some(Error::NotMember));
-        }
     });
 }
 

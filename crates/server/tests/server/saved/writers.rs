@@ -88,6 +88,8 @@ impl Play {
             5 => {
                 let (user, bans) = (STRANGER, self.below(2) == 0);
                 let decision = if bans { Content::Ban { user } } else { Content::Unban { user } };
+                // Or the repeat of an earlier one would stand over it.
+                repeat_all(&moderator).await.unwrap();
                 match moderator.write(stream, decision).await {
                     Ok(_) => self.model.is_banned = bans,
                     Err(error) => assert_eq!(error, Refusal::NoSuchTarget.into()),
@@ -95,7 +97,12 @@ impl Play {
             }
             6 => {
                 let (user, owner) = (writer.client().user(), &self.scene.owner);
-                owner.client().restore(owner.state()).kick(stream, user).await.unwrap();
+                owner
+                    .client()
+                    .restore(owner.state().without_heads())
+                    .kick(stream, user)
+                    .await
+                    .unwrap();
                 writer.join(&self.scene.link, &View::default()).await.unwrap();
                 self.forgive_refusals(&writer).await;
             }
@@ -121,7 +128,9 @@ impl Play {
         sleep(seconds(10)).await;
         self.writer.processes.iter().chain([writer]).try_for_each(Group::persist).unwrap();
         for item in writer.outbox().items() {
-            if matches!(item.status, Status::Refused(Refusal::NotMember) | Status::Unknown) {
+            if matches!(item.status, Status::Refused(Refusal::NotMember) | Status::Unknown)
+                && item.content().is_some()
+            {
                 writer.outbox().retry(&item.id).await.unwrap();
                 self.model.retried.push(item.id.clone());
             }

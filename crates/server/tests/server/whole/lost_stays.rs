@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use guildhall_client::{Error, Event, Group, Session, Text, View};
-use guildhall_protocol::{Content, MapName, Policy, StreamId, TailMode, decode, encode};
+use guildhall_protocol::{Content, MapName, Policy, StreamId, TailMode, Window, decode, encode};
 use guildhall_server::Reopening;
 use guildhall_testhost::Image;
 
@@ -69,6 +69,12 @@ impl Story {
 
     async fn kick(&self) {
         self.scene.owner.write(self.circle, Content::Kick { user: self.member.id }).await.unwrap();
+    }
+
+    async fn dismiss_kicks(&self) {
+        let owner = &self.scene.owner;
+        owner.snapshot().await.unwrap();
+        owner.lost().iter().for_each(|it| owner.dismiss(it));
     }
 
     async fn back_up(&self) -> Vec<Image> {
@@ -173,6 +179,7 @@ fn what_a_lost_return_passed_over_is_given() {
             app.read().await;
         }
         story.restore(&backup).await;
+        story.dismiss_kicks().await;
         story.say("new").await;
         for _ in 0..2 {
             assert_eq!(app.read().await, ["read", "unread", "new"]);
@@ -195,6 +202,7 @@ fn a_reader_who_skipped_a_join_keeps_what_survives_of_a_lost_return() {
         story.enter().await;
         app.read().await;
         story.restore(&backup).await;
+        story.dismiss_kicks().await;
         story.say("new").await;
         assert_eq!(app.read().await, ["read", "kept", "new"]);
     });
@@ -291,6 +299,53 @@ fn a_cursor_that_went_back_outside_a_session_is_told_what_its_line_of_restores_h
         story.restore(&new).await;
         app.group.snapshot().await.unwrap();
         assert_eq!(app.read().await, ["after the older"]);
+    });
+}
+
+#[test]
+fn what_two_restores_outside_a_session_set_back_is_told_before_it_comes_again() {
+    for_each_reader(Policy::Full, async |story, mut app| {
+        let witness = story.scene.home("home").await;
+        story.scene.join(&story.scene.resident(&witness).await).await;
+        let older = story.back_up().await;
+        story.scene.say("only in the newer").await;
+        let newer = story.back_up().await;
+        assert_eq!(app.read().await, ["only in the newer"]);
+        for backup in [older, newer] {
+            story.restore(&backup).await;
+            app.group.snapshot().await.unwrap();
+        }
+        assert_eq!(app.read().await, ["only in the newer"]);
+    });
+}
+
+#[test]
+fn what_a_later_copy_brings_back_below_a_marker_is_unread_until_it_is_read() {
+    for_each_reader(Policy::Full, async |story, app| {
+        let (scene, witness) = (&story.scene, story.scene.home("home").await);
+        scene.join(&scene.resident(&witness).await).await;
+        let older = story.back_up().await;
+        let first = scene.say("brought back").await;
+        scene.say("brought back too").await;
+        let newer = story.back_up().await;
+        story.restore(&older).await;
+        let inbox = app.group.client().inbox(std::slice::from_ref(&app.group));
+        let count_after = async |start| {
+            let page =
+                app.group.read(scene.stream, Window::From { start, count: 1 }).await.unwrap().page;
+            page.iter()
+                .filter(|it| it.position() == start)
+                .for_each(|it| inbox.mark_read(app.group.id(), it));
+            let mut count = None;
+            while let Ok(unread) = tokio::time::timeout(seconds(60), inbox.next()).await {
+                count = unread.count;
+            }
+            count
+        };
+        let between = scene.say("between").await;
+        assert_eq!(count_after(between).await, Some(0));
+        story.restore(&newer).await;
+        assert_eq!((count_after(between).await, count_after(first).await), (Some(2), Some(1)));
     });
 }
 

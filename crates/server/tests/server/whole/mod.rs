@@ -2,7 +2,6 @@
 
 pub mod disputes;
 mod doors;
-mod empty_losses;
 pub mod failed_checks;
 pub mod false_histories;
 pub mod false_purges;
@@ -25,5 +24,6 @@ pub mod spoilt_requests;
 pub mod spot_checks;
 pub mod stated_limits;
 pub mod thin_answers;
+mod told_losses;
 pub mod warrants;
 pub mod wrong_boots;

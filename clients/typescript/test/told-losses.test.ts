@@ -1,4 +1,4 @@
-// A declared loss that took nothing which a reader can have been shown is not told as `Lost`.
+// Every declared loss is told once to each reader, whatever it took and whichever process was shown that.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -38,14 +38,15 @@ async function send(name: string, text: string, sessions: Session[]): Promise<nu
   return Promise.all(sessions.map((session) => lostBefore(text, session)));
 }
 
-test("a loss is told to each reader who may have been shown what it took", { timeout: 120_000 }, async ({ signal }) => {
-  const link = await cluster.found("Empty");
+test("a loss is told to each reader, and to no later newcomer", { timeout: 120_000 }, async ({ signal }) => {
+  const link = await cluster.found("Empty", "full");
   const start = () => reader(link, signal);
   const [open, putBack, crashed, behind] = [await start(), await start(), await start(), await start()];
   const all = [open, putBack, crashed, behind].map(({ session }) => session);
   await send("Empty", "kept", all);
   await (await cluster.backUpEmber())();
-  assert.deepEqual(await send("Empty", "after nothing", all), [0, 0, 0, 0]);
+  assert.deepEqual(await send("Empty", "after nothing", all), [1, 1, 1, 1]);
+  assert.equal(await lostBefore("after nothing", (await start()).session), 0);
 
   for (const { group } of [putBack, crashed]) await group.persist();
   const [older, restore] = [putBack.disk.text, await cluster.backUpEmber()];

@@ -1,4 +1,4 @@
-//! A declared loss that took nothing which a reader can have been shown is not told as `Lost`.
+//! Every declared loss is told once to each reader, whatever it took and whichever process was shown that.
 
 use std::io;
 
@@ -24,14 +24,20 @@ async fn resume(group: &Group) -> Session {
 }
 
 #[test]
-fn an_open_session_tells_only_of_a_loss_that_took_something() {
+fn each_loss_is_told_once_and_none_to_a_later_newcomer() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
-        let mut session = resume(&scene.member().await.group).await;
-        scene.say("kept").await;
+        let group = scene.member().await.group;
+        let mut session = resume(&group).await;
+        let kept = scene.say("kept").await;
         lost(&mut session).await;
+        let away = group.client().restore(group.state());
         scene.losing(async {}).await;
-        assert_eq!(lost(&mut session).await, [0; 0]);
+        assert_eq!(lost(&mut session).await, [kept + 1]);
+        assert_eq!(lost(&mut resume(&away).await).await, [kept + 1]);
+        assert_eq!(lost(&mut resume(&away).await).await, [0; 0]);
+        let mut newcomer = scene.user().group.join(&scene.link, &View::default()).await.unwrap();
+        assert_eq!(lost(&mut newcomer).await, [0; 0]);
         let shown = async { (scene.say("taken").await, lost(&mut session).await).0 };
         let taken = scene.losing(shown).await;
         assert_eq!(lost(&mut session).await, [taken]);
@@ -52,7 +58,7 @@ fn a_session_that_is_behind_tells_what_another_process_of_its_store_was_given() 
             other.persist().unwrap();
             lost(&mut session).await;
             scene.losing(async {}).await;
-            assert_eq!(lost(&mut session).await, [0; 0]);
+            assert_eq!(lost(&mut session).await.len(), 1);
             let mut crashing = resume(&other).await;
             lost(&mut crashing).await;
             other.persist().unwrap();
@@ -71,6 +77,43 @@ fn a_session_that_is_behind_tells_what_another_process_of_its_store_was_given() 
             assert_eq!(lost(&mut session).await, [taken]);
         });
     }
+}
+
+#[test]
+fn a_session_tells_what_a_process_with_no_store_was_given() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let group = scene.member().await.group;
+        let mut behind = resume(&group).await;
+        lost(&mut behind).await;
+        behind.reconnect();
+        let run = async || lost(&mut resume(&group.client().restore(group.state())).await).await;
+        let taken = scene.losing(async { (scene.say("taken").await, run().await).0 }).await;
+        assert_eq!(lost(&mut behind).await, [taken]);
+    });
+}
+
+#[test]
+fn nothing_is_called_lost_for_certain_in_a_circle_that_was_left_just_before_the_copy() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let member = scene.member().await;
+        let circle = scene.circle(&[&member]).await;
+        let mut session = resume(&member.group).await;
+        member.group.send_text(circle, "saved").await.unwrap();
+        scene.owner.kick(circle, member.id).await.unwrap();
+        lost(&mut session).await;
+        scene.losing(async {}).await;
+        loop {
+            match session.next().await.unwrap().unwrap() {
+                Event::Lost { stream, .. } if stream == circle => {
+                    break assert!(!session.is_loss_certain(circle));
+                }
+                _ => {}
+            }
+        }
+        assert_eq!(Vec::from_iter(member.group.lost().iter().map(|it| it.is_certain)), [false; 2]);
+    });
 }
 
 #[test]
@@ -101,7 +144,7 @@ fn a_session_tells_what_an_earlier_run_was_given_in_a_circle_that_the_loss_bring
         let circle = scene.circle(&[&member]).await;
         let mut crashing = resume(&member.group).await;
         lost(&mut crashing).await;
-        let saved = member.group.state();
+        let (saved, wide_end) = (member.group.state(), scene.chatter(9).await + 1);
         let restarted = async {
             let taken = scene.owner.send_text(circle, "taken").await.unwrap().position();
             lost(&mut crashing).await;
@@ -111,7 +154,7 @@ fn a_session_tells_what_an_earlier_run_was_given_in_a_circle_that_the_loss_bring
             (taken, session)
         };
         let (taken, mut session) = scene.losing(restarted).await;
-        assert_eq!(lost(&mut session).await, [taken]);
+        assert_eq!(lost(&mut session).await, [wide_end, taken]);
     });
 }
 
