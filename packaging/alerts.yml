@@ -20,6 +20,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: '{{ $labels.instance }} holds groups, which nobody can use. See "Reopen the groups" in the manual.'
+      - alert: GuildhallGroupsWaiting
+        expr: guildhall_waiting_groups > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: '{{ $labels.instance }} has groups that wait for a witness. `guildhall status` names the command that ends the wait.'
       - alert: GuildhallGroupsDisputed
         expr: guildhall_disputed_groups > 0
         for: 1m

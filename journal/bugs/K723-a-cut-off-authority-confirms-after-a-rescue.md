@@ -33,3 +33,8 @@ The case `rescue/21` allows a rescue under 12 s, and now fails: its one rescue s
 
 By a model that did not write it, and by reading. **The argument stands,** given that a dead standby may stop no group that still hears one witness. That is a choice: a majority of witnesses on both sides would close it, and stop more groups.
 **Its list is too short.** The old server also has no lease that ends while a witness or the standby [speaks another wire version](K1025-the-first-to-upgrade-waits.md), after `confirm-silence`, or in the decision's case F. The two runs do not cover the first of these, since the bytes differ.
+
+## Closed
+
+By [two of three](../decisions/two-of-three.md). No home renews a lease, and a rescue that nobody has promised to fence is refused. That also ends a later find, in which a home that had been down during the rescue renewed the old server's lease, and 273 confirmed messages were lost.
+`one_history/two_of_three.rs` has both stories.

@@ -35,3 +35,8 @@ By the third tester of stores and rescues, a model. Nothing was built.
 
 **The core holds:** the standby cannot learn what a dead witness filed. **The third row is too strong.** A dismissal that cites the hash of the rescue's order is provably later than that, and a cut-off device cannot cite it. Settlements already leave orders in this way.
 So the device that gave the order could spare its owner the stop and the settlement. That would undo a rescue that had begun unknown to her, and does nothing if she stays idle.
+
+## Closed
+
+The last option was built, as part of [two of three](../decisions/two-of-three.md). The witness gets only a promise to make, and the record is signed once the standby commits. The price named above stands: a standby that dies in the middle of a rescue stops the group until it returns, or the owner overrides.
+`a_rescue_that_failed_stays_undone_when_a_witness_returns_with_its_word` in `saved/failed_rescues.rs` replaces the expected failure.

@@ -200,7 +200,7 @@ describe("each on servers of its own", { concurrency: 3 }, () => {
         await source.kill();
         await target.start();
         await assert.rejects(group.rescue(to), { name: "Stopped" });
-        await target.reopenAnyway();
+        await group.rescueRiskingFork(to);
         await group.sendText(group.id, "rescued");
         await Promise.all([source.start(), hearth.start()]);
         while (!(await target.isIn("disputed"))) await sleep(100);

@@ -13,6 +13,7 @@ use tokio::sync::{OnceCell, watch};
 use tokio::time::Instant;
 
 use crate::assemblies::Assemblies;
+use crate::leases::{Answering, Lines};
 use crate::moment::Moment;
 use crate::openings::Openings;
 use crate::promises::Promises;
@@ -40,6 +41,8 @@ pub struct Authority {
     pub(crate) assemblies: Assemblies,
     pub(crate) proposed: Proposed,
     pub(crate) under_way: UnderWay,
+    pub(crate) lines: Lines,
+    pub(crate) answering: Mutex<Answering>,
     pub(crate) vouches: Vouches,
     /// What this replica has lately asked for by itself.
     pub(crate) own_vouches: Mutex<BTreeMap<Hint, OwnVouch>>,
@@ -66,6 +69,7 @@ impl Authority {
     /// It does nothing of its own accord until [`Self::start`].
     pub fn new(replica: Arc<Replica>) -> Arc<Self> {
         let (queues, openings, assemblies, proposed) = Default::default();
+        let logs = replica.shards.len();
         Arc::new(Self {
             inquiries: replica.shards.iter().map(|_| Inquiry::default()).collect(),
             log_turns: replica
@@ -73,6 +77,8 @@ impl Authority {
                 .iter()
                 .map(|_| Quotas::new(LOG_PLACES, LOG_PLACES / 2))
                 .collect(),
+            lines: Lines::new(logs),
+            answering: Answering::new(logs, replica.host.random.below(u64::MAX)).into(),
             replica,
             queues,
             openings,

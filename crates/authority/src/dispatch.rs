@@ -14,7 +14,7 @@ use guildhall_tail::NextHub;
 use guildhall_trunk::{Held, Passed};
 
 use crate::trunks::watch_quorum;
-use crate::{Authority, LocalTenure, handoff};
+use crate::{Authority, LocalTenure, handoff, leases};
 
 impl Authority {
     /// Starts the work that no request asks for, for the groups of one log.
@@ -23,6 +23,7 @@ impl Authority {
         self.replica.spawn(handoff::inquire(self.clone(), shard.clone()));
         self.replica.spawn(handoff::refetch(self.replica.clone(), shard.clone()));
         self.replica.spawn(crate::debts::pay(self.clone(), shard.clone()));
+        self.replica.spawn(leases::follow_rows(self.clone(), shard.clone()));
         self.replica.spawn(watch_quorum(shard.clone()));
         let (authority, own) = (self.clone(), shard.clone());
         self.replica.spawn(async move { authority.promises.follow(own).await });
@@ -126,6 +127,7 @@ impl Authority {
             }
             ReplicaRequest::Vouch { vouch, leaves, asked } => self.take_vouch(vouch, leaves, asked),
             ReplicaRequest::HasStarted if self.has_started() => PeerFrame::Yes,
+            ReplicaRequest::Leases { server, round } => leases::relay(&self, server, round).await,
             ReplicaRequest::HasInquired { log } => {
                 let has_ended =
                     self.inquiries.get(usize::from(log)).is_some_and(|it| it.has_ended());
@@ -258,6 +260,10 @@ impl Authority {
             }
             PeerRequest::Time { tenure, attempt } => {
                 handoff::time(&self.tenure(tenure), caller, attempt).await?
+            }
+            PeerRequest::Leases(round) => self.answer_round(caller, round).await?,
+            PeerRequest::Inherit { tenure, attempt, row } => {
+                leases::inherit(&self.tenure(tenure), (caller, attempt), row).await?
             }
             PeerRequest::Settled { tenure } => handoff::settled(&self.tenure(tenure)).await?,
             PeerRequest::Fate { tenure, attempt } => {

@@ -4,6 +4,7 @@
 //! stream that they may see, and history is read only through a grant.
 
 mod access;
+mod amendments;
 mod assemblies;
 mod authority;
 mod blocks;
@@ -16,12 +17,12 @@ mod dispatch;
 mod formers;
 mod founding;
 mod handoff;
-mod lease;
+mod leases;
 mod local_tenure;
+mod losses;
 mod lost_keys;
 mod moment;
 mod openings;
-mod outage;
 mod outcomes;
 mod peers;
 #[cfg(feature = "planted")]
@@ -33,13 +34,13 @@ mod publish;
 mod queues;
 mod recent;
 mod relayed_heads;
-mod reopening;
 mod retirement;
 mod rollback;
 mod runs;
 mod showing;
 mod snapshot;
 mod stapling;
+mod start_wait;
 mod stored_loss;
 mod submit;
 mod trunks;
@@ -52,5 +53,6 @@ mod witnesses;
 use access::Cut;
 pub use authority::Authority;
 use local_tenure::{ConfirmedCut, LocalTenure};
+pub use losses::Risk;
 pub use outcomes::Reopening;
 pub use retirement::Retirement;

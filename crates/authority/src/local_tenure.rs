@@ -169,9 +169,10 @@ impl LocalTenure {
 
     /// As [`Self::current`], for a caller who has just heard from a quorum.
     async fn cut(&self) -> Answer<ConfirmedCut> {
+        self.check_start().await?;
+        let cut = self.glance_when(TenureState::governs).await?.ok_or_else(|| self.unheld())?;
         self.check_lease().await?;
-        let cut = self.glance_when(TenureState::governs).await?;
-        Ok(ConfirmedCut(cut.ok_or_else(|| self.unheld())?))
+        Ok(ConfirmedCut(cut))
     }
 
     /// The answer for a tenure that is not here. A caller who names another than the chain has, or
@@ -216,10 +217,10 @@ impl LocalTenure {
 
     /// The local view, once the tenure takes writes.
     pub(crate) async fn writable(&self) -> Answer<Cut> {
-        self.check_lease().await?;
+        self.check_start().await?;
         loop {
             match self.glance_when(TenureState::takes_writes).await? {
-                Some(cut) => return Ok(cut),
+                Some(cut) => return self.check_lease().await.map(|()| cut),
                 None if self.follows_halted() => drop(self.current().await?),
                 None => return Err(Problem::UnknownGroup.into()),
             }

@@ -1,15 +1,22 @@
 //! Signs a loss, and begins the tenure that goes on by it.
-//!
-//! A loss takes effect when another server files it. Until then it is only [stored](StoredLoss), and is
-//! shown to nobody unless its owner or the operator [asks](crate::reopening), or the [outage](crate::outage) lasts.
 
 use std::sync::Arc;
 
 use guildhall_machine::{Command, Group, Known, Outcome, StoredLoss, TenureId};
 use guildhall_protocol::{Chain, GroupId, Loss, Record, SecretKey};
+use guildhall_tenure::lease::Attempt;
+use tokio::time::Instant;
 
 use crate::rollback::begin_ticks;
 use crate::{Authority, Reopening};
+
+/// What a standby's loss goes by.
+pub struct Rescue {
+    /// The one that must still be under way. There is none if the standby had no say, and a person took the risk.
+    pub attempt: Option<Attempt>,
+    /// Homes are asked for lost keys only before this. They submit the rest to the new tenure.
+    pub keys_by: Instant,
+}
 
 /// A plain loss could outrank the rival, and make two servers take turns.
 pub fn lacks_settlement(known: &Known) -> bool {
@@ -38,7 +45,12 @@ impl Authority {
     }
 
     /// Has `copy` go on after `known` at once, by the order there if any.
-    pub(crate) async fn declare_loss(self: &Arc<Self>, copy: &Group, known: Known) -> Reopening {
+    pub(crate) async fn declare_loss(
+        self: &Arc<Self>,
+        copy: &Group,
+        known: Known,
+        rescue: Option<Rescue>,
+    ) -> Reopening {
         let (chain, key) = match self.sign_loss(copy, &known) {
             Ok(signed) => signed,
             Err(refusal) => return refusal,
@@ -49,8 +61,13 @@ impl Authority {
         };
         let known = Known { rivals: known.rivals, ..chain.clone().into() };
         let salt = self.replica.host.random.bytes();
-        let keys = self.lost_keys(copy, &chain).await;
-        self.propose_loss(&chain, &Command::DeclareLoss { known, key, salt, missing, keys }).await
+        let is_late = rescue.as_ref().is_some_and(|it| it.keys_by <= Instant::now());
+        let keys = if is_late { Vec::new() } else { self.lost_keys(copy, &chain).await };
+        let command = match rescue.and_then(|it| it.attempt) {
+            Some(attempt) => Command::Rescue { attempt, known, key, salt, missing, keys },
+            None => Command::DeclareLoss { known, key, salt, missing, keys },
+        };
+        self.propose_loss(&chain, &command).await
     }
 
     /// Stores such a loss instead, and returns the one that the log has kept.
@@ -58,11 +75,10 @@ impl Authority {
         &self,
         copy: &Group,
         known: &Known,
-        may_be_filed: bool,
     ) -> Result<Arc<Chain>, Reopening> {
         let ((chain, key), group) = (self.sign_loss(copy, known)?, copy.id().group);
         let (time, cut) = (self.replica.shard(group).log.now(), copy.tenure.last_cut());
-        let loss = StoredLoss { chain, key, may_be_filed, time, cut };
+        let loss = StoredLoss { chain, key, may_be_filed: true, time, cut };
         let outcome = self.replica.shard(group).propose(&Command::StoreLoss(loss)).await;
         let stored = self.stored_loss(group).filter(|_| matches!(outcome, Ok(Outcome::Done)));
         stored.map(|it| it.chain.clone()).ok_or(Reopening::Unsaved)

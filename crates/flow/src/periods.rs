@@ -12,8 +12,7 @@ pub const RETRY_MAX: Duration = Duration::from_millis(500);
 pub const UPKEEP_PERIOD: Duration = Duration::from_secs(1);
 /// The same, if it goes through all that a log or a cache holds.
 pub const SWEEP_PERIOD: Duration = Duration::from_secs(10);
-/// How long after it was asked for a vouch lets a group with a standby be served: three polls.
+/// How long after it was asked for a renewal lets a group with a standby be served: three rounds.
 pub const LEASE: Duration = Duration::from_secs(10);
-/// From the filing of a rescue until no lease rests on that witness. It vouches from a view that is up to a
-/// second old, and another second is for clocks that drift.
+/// From a witness's word until no lease rests on it. Two seconds are for clocks that drift.
 pub const LEASE_END: Duration = LEASE.saturating_add(Duration::from_secs(2));

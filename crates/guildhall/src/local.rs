@@ -61,6 +61,16 @@ pub struct LocalServer {
 impl LocalServer {
     /// Writes a key and a config into `parent/name`, and starts nothing.
     pub fn create(program: &Path, parent: &Path, name: &str, replicas: usize) -> Outcome<Self> {
+        Self::create_with_witness(program, parent, name, (replicas, None))
+    }
+
+    /// The same, for a server that names `witness`.
+    pub fn create_with_witness(
+        program: &Path,
+        parent: &Path,
+        name: &str,
+        (replicas, witness): (usize, Option<Hint>),
+    ) -> Outcome<Self> {
         let ports = (0..3 * replicas).map(|_| Port::reserve()).collect::<Outcome<Vec<_>>>()?;
         let replica = |[public, operator, web]: &[Port; 3]| DraftReplica {
             address: public.address.to_string().parse().expect("a bound socket is an address"),
@@ -70,7 +80,7 @@ impl LocalServer {
         let governs = if replicas == 1 { Who::Nobody } else { Who::Anyone };
         let draft = Draft {
             name: name.into(),
-            witness: None,
+            witness,
             allow: Allowed {
                 registrations: Who::Anyone,
                 groups: governs.clone(),

@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
-use guildhall_protocol::{Hash, PublicKey, SecretKey, Time};
+use guildhall_protocol::{GroupId, Hash, PublicKey, Salt, SecretKey, Time};
 
 use crate::format::Rule;
-use crate::{Changes, Command, Group, Halt, Known, Outcome, Phase, TenureId, TenureState, View};
+use crate::{
+    Changes, Command, Group, Halt, Known, LostKey, Outcome, Phase, TenureId, TenureState, View,
+};
 
 /// Groups in one log's directory. Beyond this, new ones are looked up each time.
 const DIRECTORY_GROUPS_MAX: usize = 200_000;
@@ -65,15 +67,25 @@ impl View {
             Command::Reopen { known, key, salt } => {
                 self.reopen(known, (key, salt), <_>::default(), changes)
             }
-            Command::DeclareLoss { known, key, salt, missing, keys } => {
+            Command::Rescue { attempt, known, .. }
+                if !self.is_rescuing(known.chain.group(), attempt) =>
+            {
+                None
+            }
+            Command::DeclareLoss { known, key, salt, missing, keys }
+            | Command::Rescue { known, key, salt, missing, keys, .. } => {
                 let group = known.chain.group();
                 let outcome = self.reopen(known, (key, salt), missing, changes);
-                outcome.inspect(|_| self.certify_lost(group, keys, salt, changes))
+                outcome.inspect(|_| self.after_loss(group, keys, salt, changes))
+            }
+            Command::Leases { branch, steps } => {
+                self.lease_steps(branch, steps);
+                Some(Outcome::Done)
             }
             Command::StoreLoss(loss) => self.store_loss(loss, changes),
             Command::BeginLoss { group, record, salt, missing, keys } => {
                 let outcome = self.begin_loss((group, record), salt, missing, changes);
-                outcome.inspect(|_| self.certify_lost(group, keys, salt, changes))
+                outcome.inspect(|_| self.after_loss(group, keys, salt, changes))
             }
             Command::Withhold { tenure, rows } => self.withhold(tenure, &rows),
             Command::StripNames { tenure, slots } => self.strip_names(tenure, &slots),
@@ -105,6 +117,17 @@ impl View {
             }
         };
         outcome.unwrap_or(Outcome::NotNow)
+    }
+
+    fn after_loss(
+        &mut self,
+        group: GroupId,
+        keys: Vec<LostKey>,
+        salt: Salt,
+        changes: &mut Changes,
+    ) {
+        self.lease_after_loss(group);
+        self.certify_lost(group, keys, salt, changes);
     }
 
     /// `None` unless the tenure still governs. One that was released meanwhile signs nothing more,

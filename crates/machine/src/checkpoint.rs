@@ -6,11 +6,12 @@
 //! | Tenure | Its state, with the key | Its streams, its refusals, its homes |
 //! | Stream | The head, the settings and the open block | Roster, bans, invites, purged ranges, warrants, turns, slots with names, meters |
 //!
-//! The log also has its [orders], [losses] and [deposits], each tenure its [retries], and each stream its [names]. A stream's header ends with the two indexes that only entries of
+//! The log also has its [orders], [losses], [leases] and [deposits], each tenure its [retries], and each stream its [names]. A stream's header ends with the two indexes that only entries of
 //! earlier formats fill.
 
 mod channels;
 mod deposits;
+mod leases;
 mod losses;
 mod names;
 mod orders;
@@ -99,7 +100,7 @@ pub fn spaces_of_stream(blocks: Space) -> [Space; 5] {
 }
 
 fn spaces(view: &View) -> BTreeSet<Space> {
-    let mut twice = vec![ROOT.space, orders::SPACE, losses::SPACE, deposits::SPACE];
+    let mut twice = vec![ROOT.space, orders::SPACE, losses::SPACE, leases::SPACE, deposits::SPACE];
     let mut once = Vec::new();
     twice.push(witnesses::SPACE);
     for group in view.groups.values() {
@@ -193,6 +194,7 @@ fn load_from(
         rulings: fold(rulings).collect(),
         deposits: deposits::load(store)?,
         orders: orders::load(store)?,
+        leases: leases::load(store)?,
         stored_losses: losses::load(store)?,
         ..View::default()
     };

@@ -191,6 +191,20 @@ pub enum Command {
         old: crate::Witnesses,
         new: crate::Witnesses,
     },
+    /// Changes rows of leases. `branch` is that of the log's history, which a restore draws anew.
+    Leases {
+        branch: u64,
+        steps: Vec<crate::LeaseStep>,
+    },
+    /// [`Self::DeclareLoss`], by a standby, unless its `attempt` has been cancelled.
+    Rescue {
+        attempt: guildhall_tenure::lease::Attempt,
+        known: Known,
+        key: SecretKey,
+        salt: Salt,
+        missing: crate::history::MissingTexts,
+        keys: Vec<LostKey>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -89,6 +89,7 @@ impl Command {
             | Learn(known)
             | ChangeBranch { known, .. }
             | DeclareLoss { known, .. }
+            | Rescue { known, .. }
             | Reopen { known, .. } => Some(known.chain.group()),
             StoreLoss(loss) => Some(loss.chain.group()),
             BeginLoss { group, .. } | DropRival { group, .. } => Some(*group),
@@ -96,6 +97,7 @@ impl Command {
             | Ticked { .. }
             | MarkHold
             | ListWitnesses { .. }
+            | Leases { .. }
             | Witnessed(_)
             | WentBack { .. }
             | Admin(_)

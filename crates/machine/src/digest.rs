@@ -84,6 +84,13 @@ impl Digest {
         changed(&mut rows, &old.stored_losses, &new.stored_losses, |group, it| {
             row("loss", group, (it.chain.last(), it.may_be_filed, it.time, it.cut))
         });
+        let (before, after) = (&old.leases, &new.leases);
+        changed(&mut rows, &before.holders, &after.holders, |group, it| row("holder", group, it));
+        changed(&mut rows, &before.standbys, &after.standbys, |group, it| {
+            row("rescuer", group, it)
+        });
+        changed(&mut rows, &before.witnesses, &after.witnesses, |id, it| row("witness", id, it));
+        changed(&mut rows, &before.orders, &after.orders, |group, it| row("rescue", group, it));
         let handles = [&old, &new].map(|view| view.accounts.handles());
         changed(&mut rows, handles[0], handles[1], |handle, user| row("account", handle, user));
         changed(&mut rows, old.vaults.rows(), new.vaults.rows(), |user, it| row("vault", user, it));

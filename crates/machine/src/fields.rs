@@ -30,6 +30,7 @@ impl View {
             mandates,
             deposits,
             stored_losses,
+            leases,
             accounts,
             vaults,
             rulings,
@@ -50,7 +51,7 @@ impl View {
         add("the log", &[("mandates", mandates), ("accounts", accounts), ("vaults", vaults)]);
         add("the log", &[("rulings", rulings), ("ticks", ticks), ("lineage", lineage)]);
         add("the log", &[("orders", orders), ("stored losses", stored_losses)]);
-        add("the log", &[("deposits", &stored(deposits))]);
+        add("the log", &[("deposits", &stored(deposits)), ("leases", leases)]);
         for (id, group) in groups {
             let Group { tenure, streams, circles, homes, outsiders, sealed } = &**group;
             let of = format!("{id:?}");

@@ -8,7 +8,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::history::Stream;
-use crate::{Group, Manifest, Orders, TenureId, View, diff};
+use crate::{Group, Leases, Manifest, Orders, TenureId, View, diff};
 
 #[derive(Serialize, Deserialize)]
 pub struct Update {
@@ -35,7 +35,7 @@ impl Update {
     /// From `old` to `new`. `describe` makes the manifest of a view, or of a part of one.
     pub fn new(old: Option<&View>, new: &View, describe: impl FnOnce(&View) -> Manifest) -> Self {
         // Ticks change all the time, and a restore knows that it has gone back.
-        let new = &View { ticks: Arc::default(), ..new.clone() };
+        let new = &View { ticks: Arc::default(), leases: new.leases.for_backup(), ..new.clone() };
         match old.and_then(|old| Self::changes(old, new)) {
             Some((part, erased)) => Self { manifest: describe(&part), erased: Some(erased) },
             None => {
@@ -60,6 +60,11 @@ impl Update {
             offers: changed(&old.offers, &new.offers)?,
             accounts: Arc::new(changed(old.accounts.handles(), new.accounts.handles())?.into()),
             vaults: (changed(old.vaults.rows(), new.vaults.rows())?, closures).into(),
+            leases: Leases {
+                holders: changed(&old.leases.holders, &new.leases.holders)?,
+                orders: changed(&old.leases.orders, &new.leases.orders)?,
+                ..Leases::default()
+            },
             rulings: changed(&old.rulings, &new.rulings)?,
             orders: Orders { last: changed(&old.orders.last, &new.orders.last)?, ..new.orders },
             ..new.clone()
@@ -86,11 +91,13 @@ impl Update {
             Arc::make_mut(&mut kept.accounts).insert(*user, handle.clone());
         }
         part.vaults.rows().values().for_each(|vault| kept.vaults.insert(vault.clone()));
+        kept.leases.holders.extend(part.leases.holders.clone());
+        kept.leases.orders.extend(part.leases.orders.clone());
         kept.rulings.extend(part.rulings.clone());
         kept.orders.last.extend(part.orders.last.clone());
         let orders = Orders { last: kept.orders.last, ..part.orders };
-        let View { groups, directory, offers, accounts, vaults, rulings, .. } = kept;
-        View { groups, directory, offers, accounts, vaults, rulings, orders, ..part }
+        let View { groups, directory, offers, accounts, vaults, rulings, leases, .. } = kept;
+        View { groups, directory, offers, accounts, vaults, rulings, orders, leases, ..part }
     }
 }
 

@@ -28,6 +28,7 @@ pub struct View {
     pub mandates: Mandates,
     pub deposits: Deposits,
     pub stored_losses: crate::StoredLosses,
+    pub leases: crate::Leases,
     /// Only the first log has any.
     pub accounts: Arc<Accounts>,
     pub vaults: crate::Vaults,

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::tagged;
 use crate::{
     Chain, GroupId, Hash, PublicKey, RECORD_VERSION, Record, SecretKey, Signature, Signed, Tag,
-    hash,
+    Tagged, hash,
 };
 
 /// The version of a [`crate::Charter`] that also gives the standing order.
@@ -89,6 +89,23 @@ impl Chain {
     /// Whether a record has named `server` as the standby.
     pub fn has_had_standby(&self, server: PublicKey) -> bool {
         self.records().iter().any(|record| record.standby() == Some(Some(server)))
+    }
+
+    /// Whether a record has named any.
+    pub fn has_had_any_standby(&self) -> bool {
+        self.records().iter().any(|record| record.standby().is_some())
+    }
+
+    /// The hash of the record since which the standby has been that, if there is one.
+    pub fn appointment(&self) -> Option<Hash> {
+        let standby = self.provisions().standby?;
+        let has_ended = |record: &&Record| match record {
+            Record::Loss(_) => true,
+            Record::Handoff(handoff) => handoff.succession.value.order.value.server == standby,
+            _ => record.standby().is_some_and(|it| it != Some(standby)),
+        };
+        let since = self.records().iter().rev().take_while(|it| !has_ended(it));
+        since.filter(|it| it.standby().is_some()).last().map(Tagged::digest)
     }
 
     /// Whether `server` is the standby, or was that until a loss, and so may have what that has lost.

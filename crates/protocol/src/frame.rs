@@ -79,9 +79,15 @@ pub enum Frame {
     },
     /// The answer to [`crate::Request::Recall`].
     Vault(Box<crate::Vault>),
-    /// The answer to [`crate::Request::Lag`]: the copy has all that was saved until so many seconds
-    /// ago. `None` until it is first whole.
-    Lag(Option<u32>),
+    /// A standby's answer to [`crate::Request::Lag`].
+    Lag {
+        /// The copy has all that was saved until so many seconds ago. `None` until it is first whole.
+        lag_s: Option<u32>,
+        /// The server whose word would stop the authority for a rescue.
+        witness: Option<crate::PublicKey>,
+        /// Whether it keeps a rescue that the owner has signed ahead, and that is still good.
+        is_signed_ahead: bool,
+    },
     /// The answer to a [`crate::Request::Deposit`] that has markers.
     Markers(crate::SealedMarkers),
 }

@@ -100,6 +100,8 @@ pub enum Request {
     RegisterWithToken { registration: Signed<Registration>, token: String },
     /// To a home: replace the lists in this vault.
     Relist(Signed<crate::Relisting>),
+    /// From the owner, to the authority: dismiss the standby, and go on even if no other server stores that.
+    DismissRiskingFork(Signed<crate::Amendment>),
 }
 
 /// Which copy an owner means by [`Request::Reopen`].
@@ -114,6 +116,10 @@ pub enum CopyChoice {
     /// As for a rescue, by a settlement that leaves branches with loss numbers up to this.
     #[allow(missing_docs)]
     Kept { rival_loss: u32 },
+    /// As for a rescue, even if nobody promises that the old server stops signing.
+    RescueRiskingFork,
+    /// None now. The standby keeps the order, for its operator to rescue the group by.
+    RescueAhead,
 }
 
 /// What a home carries. Its tenure is the least that may answer.

@@ -40,6 +40,7 @@ mod fold_mark;
 mod fragment;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
+pub mod lease_round;
 pub mod legacy;
 mod memory;
 mod open;

@@ -114,6 +114,10 @@ pub enum PeerRequest {
     Heads { tenure: TenureId, attempt: u64, statement: Signed<guildhall_protocol::Statement> },
     /// By the same, after a start: which were the last?
     LastHeads { tenure: TenureId },
+    /// By an authority or a standby, to the other or to a witness: what has changed of all their leases.
+    Leases(crate::lease_round::Round),
+    /// By a handoff's source, after each offer: the group's lease, if it has one.
+    Inherit { tenure: TenureId, attempt: u64, row: Option<guildhall_machine::HolderRow> },
 }
 
 #[doc(hidden)]
@@ -184,6 +188,8 @@ pub enum ReplicaRequest {
         leaves: Option<Vec<Hash>>,
         asked: Time,
     },
+    /// Ask `server` this, since the asker gets no reply from it.
+    Leases { server: Hint, round: crate::lease_round::Round },
 }
 
 /// The answer to a [`PeerRequest`] or a [`ReplicaRequest`], unless that is a redirect or a problem.
@@ -258,6 +264,7 @@ pub enum PeerFrame {
     Roll(guildhall_machine::Roll),
     /// The statement of a tail's frame, or of a standby's last cut.
     Relayed(Signed<guildhall_protocol::Statement>),
+    Leases(guildhall_tenure::lease::Reply),
 }
 
 /// Where an import goes in a copy, and the room that it needs.

@@ -102,6 +102,9 @@ impl ServesUsers for Server {
             Request::Reopen { chain, order, cosignature, choice } => {
                 Box::pin(self.authority.reopen(chain, order, cosignature, choice)).await?
             }
+            Request::DismissRiskingFork(signed) => {
+                Box::pin(self.authority.dismiss_risking_fork(signed)).await?
+            }
             Request::Amend(signed) => Box::pin(self.authority.amend(signed)).await?,
             Request::Certify { group, tenure, user, certificate, residence } => {
                 let id = TenureId { group, number: tenure };

@@ -1,9 +1,9 @@
 //! What an operator can ask of a running replica.
 
-use guildhall_authority::Reopening;
+use guildhall_authority::{Reopening, Risk};
 use guildhall_log::Doubt;
 use guildhall_machine::Command;
-use guildhall_protocol::{GroupId, Problem, Time};
+use guildhall_protocol::{GroupId, Problem, PublicKey, Time};
 
 use crate::Server;
 
@@ -16,6 +16,10 @@ pub enum ConfirmTimeError {
     /// A log could not commit.
     #[error("the confirmation may not have been saved; repeat it once the server serves")]
     Unsaved,
+}
+
+fn risk(anyway: bool) -> Risk {
+    if anyway { Risk::Fork } else { Risk::None }
 }
 
 impl Server {
@@ -59,7 +63,7 @@ impl Server {
     /// Reopens every stopped group that it may, each by a declared loss, and says what became of each.
     /// With `anyway` it goes on even if no witness answers, at the risk of using positions twice.
     pub async fn reopen(&self, anyway: bool) -> Result<Vec<(GroupId, Reopening)>, Problem> {
-        self.authority.reopen_all(None, anyway).await
+        self.authority.reopen_all(None, risk(anyway)).await
     }
 
     /// The same for one group. With `anyway` it uses the owner's kept order, however old that is.
@@ -68,7 +72,17 @@ impl Server {
         group: GroupId,
         anyway: bool,
     ) -> Result<Vec<(GroupId, Reopening)>, Problem> {
-        self.authority.reopen_all(Some(group), anyway).await
+        self.authority.reopen_all(Some(group), risk(anyway)).await
+    }
+
+    /// Rescues each group of `server` whose owner has signed that ahead, and says what became of all that this
+    /// is the standby of. With `anyway` it goes on even if nobody promises that that server stops signing.
+    pub async fn rescue(
+        &self,
+        server: PublicKey,
+        anyway: bool,
+    ) -> Result<Vec<(GroupId, Reopening)>, Problem> {
+        self.authority.rescue_all(server, risk(anyway)).await
     }
 
     /// Waits until a log has stopped by itself, and says why. The process should then end.

@@ -268,7 +268,11 @@ impl Server {
             disputed_groups: with(Stop::Disputed),
             stranded_groups: with(Stop::Stranded),
             is_listening: self.authority.is_listening(),
-            unwitnessed_groups: self.authority.unwitnessed_groups(),
+            unwitnessed_groups: [
+                self.authority.unwitnessed_groups(),
+                self.authority.groups_without_lease(),
+            ]
+            .concat(),
             kept_orders: (groups().map(|group| group.id().group))
                 .filter(|group| self.replica.filed(*group).is_some_and(|it| it.order.is_some()))
                 .collect(),

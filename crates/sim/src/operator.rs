@@ -25,6 +25,7 @@ pub struct Operator {
     pub key: SecretKey,
     logs: u8,
     sealed_apart: bool,
+    witness: Mutex<Option<Hint>>,
     machines: Mutex<Vec<Machine>>,
     /// Until then it runs a release whose handoffs no other server understands.
     ahead_until: Arc<Mutex<Instant>>,
@@ -91,6 +92,7 @@ impl Operator {
             logs: stage.plan.logs,
             sealed_apart: stage.dice.one_in(2),
             machines: Mutex::new(addresses.iter().map(machine).collect()),
+            witness: Mutex::default(),
             ahead_until: Arc::new(Mutex::new(Instant::now())),
         })
     }
@@ -158,7 +160,15 @@ impl Operator {
             groups: Allow::Anyone,
             handoffs: Allow::Anyone,
             quotas: Default::default(),
-            witness: None,
+            witness: self.witness.lock().clone(),
+        }
+    }
+
+    /// Changes the config, which running replicas read again.
+    pub fn name_witness(&self, witness: Option<&Self>) {
+        *self.witness.lock() = witness.map(Self::hint);
+        for replica in self.replicas() {
+            self.server(replica).inspect(|server| server.reload(self.config(replica)));
         }
     }
 

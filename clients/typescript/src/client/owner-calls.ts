@@ -13,7 +13,7 @@ import { chainToExtend, latest, type Named, nextRecord, ownerKey, spreadChain } 
 import { finishHandoff } from "./parcels.js";
 import { reopen, setStandingOrder } from "./reopen.js";
 import { type Branch, branches, settle } from "./settle.js";
-import { rescue, type Standby, setStandby, standby } from "./standby.js";
+import { dismissStandbyRiskingFork, rescue, type Standby, setStandby, signRescueAhead, standby } from "./standby.js";
 
 export abstract class OwnerCalls extends MemberCalls {
   /**
@@ -71,6 +71,21 @@ export abstract class OwnerCalls extends MemberCalls {
   /** Has the group go on from its standby's copy, by a declared loss. While the authority works, `moveTo` loses nothing. */
   rescue(server?: Named): Promise<Tenure> {
     return rescue(this.parts, server);
+  }
+
+  /** The same where that throws `Stopped`. **If the authority still runs, the group then has two histories.** */
+  rescueRiskingFork(server?: Named): Promise<Tenure> {
+    return rescue(this.parts, server, true);
+  }
+
+  /** Lets the standby's operator rescue the group at any time, until the owner's next record in the chain. */
+  signRescueAhead(server?: Named): Promise<void> {
+    return signRescueAhead(this.parts, server);
+  }
+
+  /** Dismisses the standby though it and the witness are silent. **If it has rescued the group, that then has two histories.** */
+  dismissStandbyRiskingFork(): Promise<void> {
+    return dismissStandbyRiskingFork(this.parts);
   }
 
   /** Has a stopped group go on from the copy that `server` holds, by default its last. One that is served is left alone. */

@@ -5,7 +5,7 @@ import type { Chain, Tenure } from "../verify/chain.js";
 import { plainLossOrder } from "../verify/records.js";
 import { encode, list } from "../wire/bcs.js";
 import { ChainRecord, type LossOrder } from "../wire/records.js";
-import type { CopyChoice } from "../wire/requests.js";
+import type { CopyChoice, Request } from "../wire/requests.js";
 import type { Key } from "../wire/state.js";
 import { Declined, isDeclined, Refused, Stopped } from "./errors.js";
 import type { Link } from "./link.js";
@@ -56,12 +56,8 @@ export async function orderLoss(
   copy = chain,
 ): Promise<Tenure> {
   const { user, directory } = parts;
-  const order = ownerKey(user, chain).signed(hash.lossOrder, lossOrderFor(chain, link.server, copy));
-  const [whole, cosignature] = [
-    { skipped: 0, records: chain.records, card: null },
-    cosignWithPhrase(user, hash.lossOrder(order.value)),
-  ];
-  const request = { kind: "Reopen", chain: whole, order, cosignature, choice } as const;
+  const due = lossOrderFor(chain, link.server, copy);
+  const request = orderOf(parts, chain, due, choice);
   // The order goes to one replica alone, so this finds one that answers. A handoff's target may not know the chain.
   const ping = { kind: "Chain", group: chain.group, known: chain.records.length, last: null } as const;
   await soleCall(link, ping, "Chain", user.timeLimitMs).catch(() => {});
@@ -71,13 +67,19 @@ export async function orderLoss(
   });
   // The server may hold a rival branch, or know of records that the order must come after.
   const rival = chain.rival(value)?.chain;
-  if (rival && chain.contest(rival) !== "Wins" && !order.value.overrules)
-    return orderLoss(parts, link, chain, choice, rival);
+  if (rival && chain.contest(rival) !== "Wins" && !due.overrules) return orderLoss(parts, link, chain, choice, rival);
   const next = directory.learn(value, link.server);
   if (next.last === chain.last) throw new Declined({ kind: "NotAllowed" });
   return next.current.copied !== null && !chain.has(next.current.record)
     ? serving(parts)
     : orderLoss(parts, link, next, choice);
+}
+
+/** The request that brings the owner's order `due` to a server. */
+export function orderOf({ user }: GroupParts, chain: Chain, due: LossOrder, choice: CopyChoice): Request {
+  const order = ownerKey(user, chain).signed(hash.lossOrder, due);
+  const cosignature = cosignWithPhrase(user, hash.lossOrder(due));
+  return { kind: "Reopen", chain: { skipped: 0, records: chain.records, card: null }, order, cosignature, choice };
 }
 
 /** A `copy` with commits of a rival branch can only go on along that branch, so its order overrules `chain`. */

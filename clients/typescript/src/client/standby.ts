@@ -2,13 +2,28 @@
 
 import { hash } from "../rules/hashes.js";
 import type { Chain, Tenure } from "../verify/chain.js";
+import { plainLossOrder } from "../verify/records.js";
 import type { Hint } from "../wire/records.js";
 import type { Key } from "../wire/state.js";
 import { SOURCE_LIMIT_MS } from "./directory.js";
 import { Declined, Refused } from "./errors.js";
 import { confirmStay } from "./handoff.js";
-import { amend, chainAt, chainToExtend, cosign, knownChain, latest, linkTo, type Named, owned } from "./orders.js";
-import { orderLoss, reopen } from "./reopen.js";
+import {
+  amend,
+  authorityOf,
+  chainAt,
+  chainToExtend,
+  cosign,
+  knownChain,
+  latest,
+  linkTo,
+  type Named,
+  nextRecord,
+  owned,
+  ownerKey,
+  spreadChain,
+} from "./orders.js";
+import { orderLoss, orderOf, reopen } from "./reopen.js";
 import type { GroupParts } from "./session.js";
 import { soleCall } from "./sole-call.js";
 import { wallTime } from "./time.js";
@@ -22,6 +37,10 @@ export interface Standby {
   readonly server: Hint;
   /** It has all that was saved until so many seconds ago. Null until its copy is first whole: it cannot rescue before that. */
   readonly lagS: number | null;
+  /** The server whose word stops the authority for a rescue. With none, a rescue needs the authority's own, or risks a fork. */
+  readonly witness: Key | null;
+  /** Whether its operator may rescue the group. */
+  readonly isSignedAhead: boolean;
 }
 
 export async function setStandby(parts: GroupParts, server: Named | null): Promise<void> {
@@ -50,10 +69,31 @@ export async function standby(parts: GroupParts, named?: Named): Promise<Standby
   const word = user.key.first.signed(hash.endorsement, { server: server.server, group, chain });
   const cosignature = cosign(user, hash.endorsement(word.value));
   const request = { kind: "Lag", word, cosignature, clock: wallTime() } as const;
-  return { server, lagS: (await soleCall(linkTo(parts, server), request, "Lag", user.timeLimitMs)).value };
+  const answer = await soleCall(linkTo(parts, server), request, "Lag", user.timeLimitMs);
+  return { server, lagS: answer.lag_s, witness: answer.witness, isSignedAhead: answer.is_signed_ahead };
 }
 
-export async function rescue(parts: GroupParts, named?: Named): Promise<Tenure> {
+export async function dismissStandbyRiskingFork(parts: GroupParts): Promise<void> {
+  // A group that waits gives no snapshot.
+  const chain = await chainToExtend(parts, owned(parts.user, await chainAt(parts, authorityOf(parts))));
+  const change = { kind: "Standby", value: null } as const;
+  const value = ownerKey(parts.user, chain).signed(hash.amendment, { ...nextRecord(chain), change });
+  const amended = await chainAt(parts, authorityOf(parts), { kind: "DismissRiskingFork", value });
+  if (amended.last === chain.last || amended.provisions.standby) throw new Refused("StaleChain");
+  await spreadChain(parts);
+}
+
+export async function signRescueAhead(parts: GroupParts, named?: Named): Promise<void> {
+  const chain = owned(parts.user, (await latest(parts)).chain);
+  const { standby } = chain.provisions;
+  const server = named?.server === standby ? named : await hintOf(parts, standby);
+  const order = orderOf(parts, chain, plainLossOrder(chain, server.server), { kind: "RescueAhead" });
+  if ((await chainAt(parts, linkTo(parts, server), order)).lastStrong !== chain.lastStrong)
+    throw new Refused("StaleChain");
+}
+
+export async function rescue(parts: GroupParts, named?: Named, risksFork = false): Promise<Tenure> {
+  const choice = { kind: risksFork ? "RescueRiskingFork" : "Rescue" } as const;
   const { user, directory } = parts;
   const server = named ?? (await hintOf(parts, rescuer(await knownChain(parts))));
   directory.expect(0, [server]);
@@ -61,9 +101,9 @@ export async function rescue(parts: GroupParts, named?: Named): Promise<Tenure> 
   // The standby may know that it has been named, or that this user has become the owner.
   const isEnough = known?.owner === user.key.public && rescuer(known) === server.server;
   const chain = owned(user, isEnough ? known : await chainAt(parts, link));
-  if (chain.provisions.standby === server.server) return orderLoss(parts, link, chain, { kind: "Rescue" });
+  if (chain.provisions.standby === server.server) return orderLoss(parts, link, chain, choice);
   // It serves already, or an earlier rescue or a handoff has stopped halfway.
-  if (chain.current.server === server.server) return reopen(parts, server, { kind: "Rescue" });
+  if (chain.current.server === server.server) return reopen(parts, server, choice);
   throw new Refused("NoSuchTarget");
 }
 

@@ -1,6 +1,7 @@
 // The formats of what a server answers. A value of these types is only a claim until `verify/` has passed it.
 
 import {
+  bool,
   bytes,
   type Codec,
   choice,
@@ -239,7 +240,7 @@ export const Frame = variants({
   Vouch: UNUSED,
   Branches: { chain: ChainPart, rivals: list(ChainPart, 4) },
   Vault: { value: Vault },
-  Lag: { value: option(u32) },
+  Lag: { lag_s: option(u32), witness: option(Key), is_signed_ahead: bool },
   Markers: { value: SealedMarkers },
 });
 export type Frame = Infer<typeof Frame>;

@@ -32,6 +32,8 @@ export const CopyChoice = variants({
   Rescue: {},
   Newest: { value: option(Hint) },
   Kept: { rival_loss: u32 },
+  RescueRiskingFork: {},
+  RescueAhead: {},
 });
 export type CopyChoice = Infer<typeof CopyChoice>;
 
@@ -145,5 +147,6 @@ export const Request = variants({
   Lag: { word: signed(Endorsement), cosignature: option(Cosignature), clock: u32 },
   RegisterWithToken: { registration: signed(Registration), token: string },
   Relist: { value: signed(Relisting) },
+  DismissRiskingFork: { value: signed(Amendment) },
 });
 export type Request = Infer<typeof Request>;

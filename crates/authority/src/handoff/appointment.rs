@@ -186,6 +186,18 @@ impl Authority {
         }
         let copy = copy.filter(|it| shard.state.is_sound(it));
         let (now, since) = (shard.log.latest_time(), shard.state.running_since.get().copied());
-        Ok(Frame::Lag(copy.and_then(|it| it.lag_s(now, since, owners_clock))))
+        let leases = &shard.view().leases;
+        let row = leases
+            .standbys
+            .get(&group)
+            .filter(|it| known.chain.appointment() == Some(it.appointment));
+        Ok(Frame::Lag {
+            lag_s: copy.and_then(|it| it.lag_s(now, since, owners_clock)),
+            witness: row.and_then(|it| Some(it.standby.witnesses()?.last()?.server)),
+            is_signed_ahead: leases
+                .orders
+                .get(&group)
+                .is_some_and(|it| known.chain.awaits(&it.value)),
+        })
     }
 }

@@ -44,7 +44,7 @@ use guildhall_machine::Phase;
 use guildhall_replica::Shard;
 
 use crate::Authority;
-use crate::outage::finish_loss;
+use crate::losses::finish_loss;
 pub use deposits::take_deposit;
 pub use fate::heed_owner;
 pub use feeders::feed_for_leader;

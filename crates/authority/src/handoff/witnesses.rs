@@ -2,7 +2,7 @@
 //!
 //! Disks that were rolled back beneath the file system look like a power cut. Witnesses have a tick that
 //! was lost with them, and they or a handoff's target have any longer chain. Each is given a short time to
-//! show it, since one dead home must not stop a group, but [one must answer](crate::lease). A group for
+//! show it, since one dead home must not stop a group, but [one must answer](crate::start_wait). A group for
 //! which none vouches also listens for a successor, of which these disks may know nothing.
 
 use std::sync::Arc;

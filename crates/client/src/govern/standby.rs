@@ -25,6 +25,11 @@ pub struct Standby {
     /// quiet that rises to 10 s, whatever circles do. `None` until its copy is first whole: it
     /// cannot rescue the group before that.
     pub lag: Option<Duration>,
+    /// The server whose word stops the authority for a rescue. With none, a rescue needs the
+    /// authority's own, or [risks a fork](Group::rescue_risking_fork).
+    pub witness: Option<PublicKey>,
+    /// Whether its operator may rescue the group. See [`Group::sign_rescue_ahead`].
+    pub is_signed_ahead: bool,
 }
 
 impl Group {
@@ -32,7 +37,8 @@ impl Group {
     /// **It reads every circle**, and the members are told so. Its operator must admit the group as
     /// for a handoff, and the authority must reach it: else the error is [`Error::Declined`].
     ///
-    /// Naming the same server again gives it new addresses, and keeps its copy.
+    /// Naming the same server again gives it new addresses, and keeps its copy. A former standby counts
+    /// until it, or the witness, has stored the dismissal.
     pub async fn set_standby(&self, server: Option<&Hint>) -> Result<(), Error> {
         let chain = self.owned(self.locate().await?)?;
         let named = server.map(|hint| hint.server);
@@ -81,10 +87,44 @@ impl Group {
         let clock = client.clock().wall().as_secs() as Time;
         let request =
             Request::Lag { word: client.keyring().first().sign(word), cosignature, clock };
-        let Frame::Lag(lag_s) = client.call(&client.link(&hint), &request).await? else {
+        let answer = client.call(&client.link(&hint), &request).await?;
+        let Frame::Lag { lag_s, witness, is_signed_ahead } = answer else {
             return Err(Error::Lied { server, lie: Lie::Shape });
         };
-        Ok(Some(Standby { server: hint, lag: lag_s.map(|it| Duration::from_secs(it.into())) }))
+        let lag = lag_s.map(|it| Duration::from_secs(it.into()));
+        Ok(Some(Standby { server: hint, lag, witness, is_signed_ahead }))
+    }
+
+    /// As the owner, dismisses the standby, and has the group go on even if neither that nor the witness
+    /// answers. **If the standby has rescued the group, it then has two histories.**
+    pub async fn dismiss_standby_risking_fork(&self) -> Result<(), Error> {
+        let chain = self.chain_to_extend(self.owned(self.locate().await?)?).await?;
+        let amendment = with_room(&chain)?.amendment(Provision::Standby(None));
+        let request = Request::DismissRiskingFork(self.client().owner_key(&chain)?.sign(amendment));
+        self.amend_at(&self.location().ok_or(Error::NotMember)?.1, &request).await?;
+        let is_done =
+            |now: Arc<Chain>| now.last() != chain.last() && now.provisions().standby.is_none();
+        self.chain().is_some_and(is_done).then_some(()).ok_or(Refusal::StaleChain.into())
+    }
+
+    /// As the owner, lets the standby's operator rescue the group at any time, until her next record in the
+    /// chain, such as a handoff. [`Error::Declined`] says that the copy is not whole yet.
+    pub async fn sign_rescue_ahead(&self) -> Result<(), Error> {
+        let chain = self.owned(self.locate().await?)?;
+        let server = chain.provisions().standby.ok_or(Refusal::NoSuchTarget)?;
+        let (link, due) =
+            (self.client().link(&self.standby_hint(server).await?), chain.loss_order(server));
+        let request = Request::Reopen {
+            chain: chain.part(0, None),
+            cosignature: self.client().keyring().cosign_with_phrase(&due)?,
+            order: self.client().owner_key(&chain)?.sign(due.clone()),
+            choice: CopyChoice::RescueAhead,
+        };
+        self.order_at(&link, &request).await?;
+        self.chain()
+            .is_some_and(|now| now.awaits(&due))
+            .then_some(())
+            .ok_or(Refusal::StaleChain.into())
     }
 
     /// As the owner, has the group go on from its standby's copy, by a declared loss. It does not ask
@@ -92,8 +132,23 @@ impl Group {
     /// `server` says where the standby is, for a client that does not know. Safe to repeat.
     ///
     /// With no standby it is refused with [`Refusal::NoSuchTarget`], and [`Error::Declined`] says that
-    /// the copy is not whole yet. [`Error::Stopped`] is as for [`Self::reopen`].
+    /// the copy is not whole yet. [`Error::Stopped`] says that neither the authority nor the witness has
+    /// promised that the authority stops signing. The rescue has then failed, and never takes effect.
     pub async fn rescue(&self, server: Option<&Hint>) -> Result<Tenure, Error> {
+        self.order_rescue(server, CopyChoice::Rescue).await
+    }
+
+    /// The same without that promise. **If the authority still runs, the group then has two histories**,
+    /// and what the authority confirms is lost.
+    pub async fn rescue_risking_fork(&self, server: Option<&Hint>) -> Result<Tenure, Error> {
+        self.order_rescue(server, CopyChoice::RescueRiskingFork).await
+    }
+
+    async fn order_rescue(
+        &self,
+        server: Option<&Hint>,
+        choice: CopyChoice,
+    ) -> Result<Tenure, Error> {
         // The standby, or the server that has rescued the group already.
         let rescuer = |chain: &Chain| {
             let tenure = chain.current();
@@ -116,10 +171,10 @@ impl Group {
         }
         let chain = self.owned(self.known_chain().await?)?;
         if chain.provisions().standby == Some(hint.server) {
-            self.order_loss(link, chain, CopyChoice::Rescue).await
+            self.order_loss(link, chain, choice).await
         } else if chain.current().server == hint.server {
             // It serves already, or an earlier rescue or a handoff has stopped halfway.
-            self.order_loss_if_stopped(Some(&hint), CopyChoice::Rescue).await
+            self.order_loss_if_stopped(Some(&hint), choice).await
         } else {
             Err(Refusal::NoSuchTarget.into())
         }

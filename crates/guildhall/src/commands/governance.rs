@@ -40,6 +40,9 @@ pub enum GovernanceCommand {
         /// The standby, if this profile does not know its addresses
         #[arg(long)]
         server: Option<Hint>,
+        /// Go on even if nobody promises that the old server stops signing. If it still runs, the group then has two histories
+        #[arg(long)]
+        risk_fork: bool,
     },
 }
 
@@ -54,7 +57,9 @@ impl GovernanceCommand {
                 Ok(())
             }
             Self::Standby(command) => command.run(account).await,
-            Self::Rescue { group, server } => super::lost::rescue(account, &group, server).await,
+            Self::Rescue { group, server, risk_fork } => {
+                super::lost::rescue(account, &group, server, risk_fork).await
+            }
             Self::Handoff { group, server, accept_loss, .. } => {
                 hand_off(account, &group, server, accept_loss).await
             }

@@ -173,11 +173,21 @@ pub async fn reopen(account: &mut Account, name: &str, server: Option<Hint>) -> 
     Ok(())
 }
 
-pub async fn rescue(account: &mut Account, name: &str, server: Option<Hint>) -> Outcome {
+pub async fn rescue(
+    account: &mut Account,
+    name: &str,
+    server: Option<Hint>,
+    risk_fork: bool,
+) -> Outcome {
     let group = open(account, name)?;
     let no_copy = "repeat this if a handoff to it was under way; if its copy never became whole and the group's server is lost, that one's operator must restore a backup";
-    declare_loss(account, &group, (group.rescue(server.as_ref()), None), ("Rescued", no_copy))
-        .await?;
+    let order = async {
+        match risk_fork {
+            true => group.rescue_risking_fork(server.as_ref()).await,
+            false => group.rescue(server.as_ref()).await,
+        }
+    };
+    declare_loss(account, &group, (order, None), ("Rescued", no_copy)).await?;
     account.output.note(super::standby::NONE);
     Ok(())
 }
@@ -191,14 +201,21 @@ async fn declare_loss(
     (done, no_copy): (&str, &str),
 ) -> Outcome {
     let before = group.chain().map(|chain| chain.current().record);
+    let is_rescue =
+        |server| group.chain().is_some_and(|it| it.provisions().standby == Some(server));
     let tenure = order.await.map_err(|error| match error {
         Error::Refused(Refusal::NoSuchTarget) => Failure::new(Kind::Refused, "the group has no such standby")
             .next("if it was named from another device, give it with --server; with none, the group's operator must restore a backup"),
+        Error::Stopped { server } if is_rescue(server) => Failure::new(
+            Kind::PartlyDone,
+            "nothing was rescued: neither the group's server nor a witness has promised that that server stops signing",
+        )
+        .next("repeat this when the witness is up, which `guildhall standby show GROUP` names; or, if that server is off for good: guildhall rescue GROUP --risk-fork"),
         Error::Stopped { server } => Failure::new(
             Kind::PartlyDone,
             format!("server {server:.12} keeps your order, but no other server has confirmed the group's chain"),
         )
-        .next("repeat this when its members' homes are up, or ask its operator for `guildhall server reopen --anyway`"),
+        .next("repeat this when its members' homes are up, or ask its operator for `guildhall server reopen GROUP --anyway`"),
         Error::Declined { server, problem: Problem::NotAllowed } => Failure::new(
             Kind::Refused,
             format!("server {server:.12} holds no stopped copy that the group can go on from"),

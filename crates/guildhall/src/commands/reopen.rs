@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use guildhall_protocol::GroupId;
+use guildhall_protocol::{GroupId, PublicKey};
 use guildhall_server::Reopening;
 use serde_json::json;
 
@@ -21,18 +21,30 @@ pub const UNDONE: &str = "whatever was saved after the copy is lost: bans and ki
 pub struct Reopen {
     /// Only the group with this id. With --anyway, its owner's kept order is used however old it is
     group: Option<GroupId>,
-    /// Go on even if no other server that knows a group answers. Only if no other copy of this server runs
-    #[arg(long)]
+    /// As a standby, rescue each group of this lost server whose owner has signed that ahead
+    #[arg(long, value_name = "SERVER", conflicts_with = "group", value_parser = server_key)]
+    from: Option<PublicKey>,
+    /// Go on even if no other server answers. If a group is still served elsewhere, it then has two histories
+    #[arg(long, visible_alias = "risk-fork")]
     anyway: bool,
     #[command(flatten)]
     recipient: Recipient,
+}
+
+/// A key, with or without addresses.
+fn server_key(text: &str) -> Result<PublicKey, &'static str> {
+    let key = text.split('@').next().and_then(|key| key.trim().parse().ok());
+    key.ok_or("expected a server's key of 64 hexadecimal digits, or KEY@HOST:PORT")
 }
 
 impl Reopen {
     pub fn run(self, output: Output) -> Outcome {
         output.note("Asking each held group's other servers. If you interrupt this, repeat it.");
         let next = "start all three replicas, and see `guildhall status`, on a replica's host";
-        let order = operator::Order::Reopen { group: self.group, anyway: self.anyway };
+        let order = match self.from {
+            Some(server) => operator::Order::Rescue { server, anyway: self.anyway },
+            None => operator::Order::Reopen { group: self.group, anyway: self.anyway },
+        };
         let reopen =
             |line, key: &_| operator::give::<Vec<(GroupId, Reopening)>>(line, key, order.clone());
         let (_, mut groups) = self.recipient.first_to_take("nothing was reopened", next, reopen)?;
@@ -48,6 +60,9 @@ impl Reopen {
         let is_reopened = |(_, it): &&(GroupId, _)| matches!(it, Reopening::Reopened { .. });
         let (reopened, left) = (groups.iter().filter(is_reopened).count(), steps.values().sum());
         match reopened {
+            0 if groups.is_empty() && self.from.is_some() => {
+                output.note("This is the standby of no group of that server.")
+            }
             0 if groups.is_empty() => output.note("No group is held."),
             0 => {}
             _ => output.warn(format_args!("reopened {reopened} of {}; {UNDONE}", groups.len())),
@@ -80,6 +95,17 @@ fn explain(outcome: &Reopening) -> (String, Option<&'static str>) {
         Reopening::NeedsOwner { owner } => held(
             &format!("it needs the order of its owner, {owner}"),
             "ask each owner to run `guildhall group reopen GROUP`, or `guildhall rescue GROUP` if it has a standby",
+        ),
+        Reopening::Unfenced { witness: Some(witness) } => held(
+            &format!(
+                "neither its server nor its witness {} has promised that that server stops signing",
+                short(witness)
+            ),
+            "repeat this when the witness is up; or add --risk-fork, if that server is off for good",
+        ),
+        Reopening::Unfenced { witness: None } => held(
+            "it has no witness, and its server has not promised to stop signing",
+            "add --risk-fork, if that server is off for good",
         ),
         Reopening::NoAnswer => held(
             "no other server that knows it has answered, or it has none",

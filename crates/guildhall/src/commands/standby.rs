@@ -1,7 +1,7 @@
 //! `standby`: the server that keeps a copy of a group, for a rescue.
 
 use guildhall_client::{Error, Group, Standby};
-use guildhall_protocol::{Chain, Hint, Problem, Record};
+use guildhall_protocol::{Chain, Hint, Problem, Record, Refusal};
 use serde_json::{Value, json};
 
 use crate::account::Account;
@@ -11,6 +11,8 @@ use crate::output::Output;
 
 pub const NONE: &str = "The group has no standby: if its server is lost, only a backup brings it \
     back. Name one: guildhall standby name GROUP SERVER";
+
+const DISMISSED: &str = "The group has no standby";
 
 #[derive(clap::Subcommand)]
 pub enum StandbyCommand {
@@ -26,10 +28,18 @@ pub enum StandbyCommand {
         /// The group
         group: String,
     },
+    /// Let the standby's operator rescue the group, until your next record in its chain, such as a handoff
+    SignRescue {
+        /// The group
+        group: String,
+    },
     /// End the appointment. An honest standby then erases its copy
     Dismiss {
         /// The group
         group: String,
+        /// Go on even if the standby and the witness are silent. If it has rescued the group, that then has two histories
+        #[arg(long)]
+        risk_fork: bool,
     },
 }
 
@@ -37,7 +47,14 @@ impl StandbyCommand {
     pub async fn run(self, account: &mut Account) -> Outcome {
         let (group, server) = match self {
             Self::Name { group, server } => (group, Some(server)),
-            Self::Dismiss { group } => (group, None),
+            Self::Dismiss { group, risk_fork: false } => (group, None),
+            Self::Dismiss { group, risk_fork: true } => {
+                let group = super::lost::open(account, &group)?;
+                group.dismiss_standby_risking_fork().await?;
+                account.output.done(json!({ "group": group.id(), "standby": null }), DISMISSED);
+                return Ok(());
+            }
+            Self::SignRescue { group } => return sign_rescue(account, &group).await,
             Self::Show { group } => return show(account, &group).await,
         };
         let group = match server {
@@ -63,12 +80,30 @@ impl StandbyCommand {
                 "{} is the standby, and reads every circle. `guildhall standby show` says when its copy is whole",
                 short(hint.server)
             ),
-            None => "The group has no standby".into(),
+            None => DISMISSED.into(),
         };
         let value = json!({ "group": group.id(), "standby": server.map(|hint| hint.to_string()) });
         account.output.done(value, line);
         Ok(())
     }
+}
+
+async fn sign_rescue(account: &mut Account, name: &str) -> Outcome {
+    let group = super::lost::open(account, name)?;
+    group.sign_rescue_ahead().await.map_err(|error| match error {
+        Error::Refused(Refusal::NoSuchTarget) => {
+            Failure::new(Kind::Refused, "the group has no standby")
+                .next("name one: guildhall standby name GROUP SERVER")
+        }
+        Error::Declined { problem: Problem::NotAllowed, .. } => {
+            Failure::new(Kind::Refused, "the standby has no whole copy yet")
+                .next("repeat this once `guildhall standby show GROUP` says that it has")
+        }
+        error => error.into(),
+    })?;
+    let line = "The standby's operator may rescue the group. Repeat this after a handoff, or any change of its owner or standby";
+    account.output.done(json!({ "group": group.id(), "is_signed_ahead": true }), line);
+    Ok(())
 }
 
 async fn show(account: &mut Account, name: &str) -> Outcome {
@@ -88,14 +123,28 @@ async fn show(account: &mut Account, name: &str) -> Outcome {
 fn describe(group: &Group, standby: Option<&Standby>) -> (Value, String) {
     let lag_s = standby.and_then(|it| it.lag).map(|lag| lag.as_secs());
     let server = standby.map(|it| it.server.to_string());
-    let line = match (&server, lag_s) {
+    let mut line = match (&server, lag_s) {
         (None, _) => NONE.into(),
         (Some(server), None) => format!("Standby {server}: its copy is not whole yet"),
         (Some(server), Some(lag_s)) => {
             format!("Standby {server}: whole, and at most {} s behind", lag_s + 1)
         }
     };
-    (json!({ "group": group.id(), "standby": server, "lag_s": lag_s }), line)
+    let (witness, is_signed_ahead) =
+        standby.map_or((None, false), |it| (it.witness, it.is_signed_ahead));
+    match witness {
+        Some(witness) => line += &format!("\nWitness {}", short(witness)),
+        None if standby.is_some() => {
+            line += "\nNo witness: if the group's server is silent, a rescue needs --risk-fork"
+        }
+        None => {}
+    }
+    if is_signed_ahead {
+        line += "\nThe standby's operator may rescue the group";
+    }
+    let value = json!({ "group": group.id(), "standby": server, "lag_s": lag_s, "witness": witness,
+        "is_signed_ahead": is_signed_ahead });
+    (value, line)
 }
 
 /// Tells the standby of an owner who has signed no record yet, and warns her if it does not answer.

@@ -35,19 +35,23 @@ struct Federation {
     ember: LocalServer,
     /// Governs it next.
     frost: LocalServer,
-    /// A home only.
+    /// A home only, and the others' witness.
     hearth: LocalServer,
 }
 
 impl Federation {
     fn create(directory: &Path) -> Outcome<Self> {
         let program = std::env::current_exe().cannot("find this program")?;
-        let server = |name, replicas| LocalServer::create(&program, directory, name, replicas);
-        Ok(Self {
-            ember: server("ember", 3)?,
-            frost: server("frost", 3)?,
-            hearth: server("hearth", 1)?,
-        })
+        let hearth = LocalServer::create(&program, directory, "hearth", 1)?;
+        let server = |name| {
+            LocalServer::create_with_witness(
+                &program,
+                directory,
+                name,
+                (3, Some(hearth.hint.clone())),
+            )
+        };
+        Ok(Self { ember: server("ember")?, frost: server("frost")?, hearth })
     }
 
     /// Starts whatever is not running, and waits until all of it serves.

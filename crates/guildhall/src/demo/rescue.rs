@@ -19,7 +19,7 @@ pub async fn run(
     let (standby, stream) = (federation.ember.hint.clone(), owner.id().stream());
     let before = member.send_text(stream, "What if frost burns down?").await?;
     owner.set_standby(Some(&standby)).await?;
-    while owner.standby().await?.is_none_or(|standby| standby.lag.is_none()) {
+    while owner.standby().await?.is_none_or(|standby| standby.lag.and(standby.witness).is_none()) {
         sleep(READY_POLL).await;
     }
     let detail = "it has checked every author's signature, and follows four times a second";
@@ -36,6 +36,7 @@ pub async fn run(
     require(page.first().is_some_and(|it| it.id() == before.id()), "the history is kept")?;
     let audited = owner.audit(stream, process::cores()?, |_| {}).await?.progress;
     let details = [
+        "hearth, frost's witness, promised to renew no lease, and the last one ran out".into(),
         format!("ember governs tenure {} by a declared loss, on the owner's order", tenure.number),
         format!(
             "a member found it and wrote at position {}, beyond any of frost's",

@@ -76,6 +76,7 @@ const GAUGES: &[(&str, &str)] = &[
         "unsettled_groups",
         "Groups that are being handed off, are a standby's copy, or have stopped.",
     ),
+    ("waiting_groups", "Groups that are not served until a witness or their standby answers."),
 ];
 
 /// The process's recorder.
@@ -137,6 +138,7 @@ pub fn publish(status: &Status) {
     gauge!("guildhall_groups").set(status.groups as f64);
     gauge!("guildhall_disputed_groups").set(status.disputed_groups.len() as f64);
     gauge!("guildhall_held_groups").set(status.held_groups as f64);
+    gauge!("guildhall_waiting_groups").set(status.unwitnessed_groups.len() as f64);
     gauge!("guildhall_failing_duties").set(status.failing_duties.len() as f64);
     gauge!("guildhall_memory_full").set(u8::from(!status.lacks_room_for.is_empty()));
     gauge!("guildhall_group_memory_bytes").set(status.group_memory_bytes as f64);

@@ -240,6 +240,8 @@ async fn settle(
 pub enum Order {
     /// Have the held groups go on.
     Reopen { group: Option<GroupId>, anyway: bool },
+    /// Rescue the groups of `server` whose owners have signed that ahead.
+    Rescue { server: guildhall_protocol::PublicKey, anyway: bool },
     /// Find out who still needs this server.
     Retire,
     /// Erase a stopped copy.
@@ -267,6 +269,9 @@ async fn obey(
         }
         Order::Reopen { group: None, anyway } => {
             server.reopen(anyway).await.map(|it| json!(it)).or(Err(unserved))
+        }
+        Order::Rescue { server: lost, anyway } => {
+            server.rescue(lost, anyway).await.map(|it| json!(it)).or(Err(unserved))
         }
         Order::Retire => server.retirement().await.map(|it| json!(it)).or(Err(unserved)),
         Order::Drop { group } => server.drop_stopped(group).await.map(|()| Value::Null),

@@ -34,12 +34,41 @@ fn an_owner_names_a_standby_and_rescues_the_group_when_its_server_is_destroyed()
     });
     assert!(ada.column("standby show Guild", "lag_s")[0].is_u64());
 
+    eventually("bob's home is the witness", || {
+        ada.column("standby show Guild", "witness")[0].is_string()
+    });
+
     ember.destroy().unwrap();
     assert!(ada.ok("rescue Guild").starts_with("Rescued at"));
     assert!(ada.ok("rescue Guild").contains("serves it already"));
     assert!(bob.column("send Guild after", "position")[0].as_u64() > Some(1 << 40));
     assert_eq!(ada.messages("Guild"), ["kept", "after"]);
     ada.ok("audit Guild");
+}
+
+#[test]
+fn the_standbys_operator_rescues_a_group_whose_owner_has_signed_that_ahead() {
+    let world = World::new();
+    let (mut ember, frost, witness) =
+        (world.server("ember", 3), world.server("frost", 3), world.server("tower", 1));
+    let settings = std::fs::read_to_string(ember.config_file()).unwrap();
+    std::fs::write(ember.config_file(), format!("witness = \"{}\"\n{settings}", witness.hint))
+        .unwrap();
+    let (ada, _) = world.guild(&ember);
+    ada.fails("standby sign-rescue Guild", Kind::Refused, "no standby");
+    ada.ok(&format!("standby name Guild {}", frost.hint));
+    eventually("it is whole, and has a witness", || {
+        let shown = ada.json("standby show Guild").remove(0);
+        shown["lag_s"].is_u64() && shown["witness"] == witness.hint.server.to_string()
+    });
+    let rescue = format!("server reopen --from {} {}", ember.hint, config(&frost));
+    ada.fails(&rescue, Kind::Refused, "guildhall rescue GROUP");
+    ada.ok("standby sign-rescue Guild");
+    assert_eq!(ada.column("standby show Guild", "is_signed_ahead"), [true]);
+
+    ember.destroy().unwrap();
+    assert_eq!(ada.column(&rescue, "outcome"), ["reopened"]);
+    assert!(ada.column("send Guild after", "position")[0].as_u64() > Some(1 << 40));
 }
 
 #[test]
@@ -61,8 +90,8 @@ fn a_rescue_that_races_a_change_of_owner_stops_until_the_new_owner_settles_it() 
     world.user("phone").ok("owner Guild bob");
     stop_all(&mut ember, Signal::KILL);
     start(&mut frost);
-    ada.fails("rescue Guild", Kind::PartlyDone, "keeps your order");
-    ada.ok(&format!("server reopen --anyway {}", configs[1]));
+    ada.fails("rescue Guild", Kind::PartlyDone, "--risk-fork");
+    ada.ok("rescue Guild --risk-fork");
     ada.ok("send Guild rescued");
     ember.start_all().unwrap();
     for config in &configs {
@@ -119,11 +148,14 @@ fn a_dead_standby_can_be_dismissed_once_the_lease_is_over() {
     bob.ok(&format!("register {} bob", home.hint));
     bob.ok(&format!("join {link}"));
     eventually("it is whole", || ada.column("standby show Guild", "lag_s")[0].is_u64());
-    // Only a home that has been told the chain is waited for.
-    std::thread::sleep(std::time::Duration::from_secs(3));
+    eventually("the home is the witness", || {
+        ada.column("standby show Guild", "witness")[0].is_string()
+    });
     frost.destroy().unwrap();
     home.destroy().unwrap();
     eventually("the lease is over", || ada.run("--timeout 2s send Guild early", b"").0 != 0);
     ada.ok("standby dismiss Guild");
+    assert_ne!(ada.run("--timeout 2s send Guild still-early", b"").0, 0);
+    ada.ok("standby dismiss Guild --risk-fork");
     ada.ok("send Guild served");
 }

@@ -12,7 +12,7 @@ use super::names::{self, Nameless};
 use super::parts::Parts;
 use super::table::{self, rows};
 use super::{
-    ROOT, Root, channels, deposits, losses, orders, retries, seconds, spaces_of_stream,
+    ROOT, Root, channels, deposits, leases, losses, orders, retries, seconds, spaces_of_stream,
     spaces_of_tenure,
 };
 use crate::history::{Archive, BlockWriter, Purges, Stream};
@@ -80,6 +80,7 @@ pub fn save(
     table::save(saver.output(), ROOT.space, &root, last, |old| root_changes(old, view));
     super::witnesses::save(saver.output(), last.map(|last| &last.witnesses), &view.witnesses);
     deposits::save(saver.output(), last.map(|last| &last.deposits), &view.deposits);
+    leases::save(saver.output(), last.map(|last| &last.leases), &view.leases);
     orders::save(saver.output(), last.map(|last| &last.orders), &view.orders);
 
     let Saver { mut blocks, mut tables, retries, mut saved, .. } = saver;

@@ -67,6 +67,11 @@ impl Homes {
         }
     }
 
+    /// Whether no row has changed between the two.
+    pub fn shares_rows_with(&self, other: &Self) -> bool {
+        self.rows.ptr_eq(&other.rows)
+    }
+
     /// How many members name `home`.
     pub fn members_at(&self, home: &PublicKey) -> u64 {
         self.members.get(home).copied().unwrap_or(0)

@@ -123,7 +123,8 @@ pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answe
         | ReplicaRequest::Cut { .. }
         | ReplicaRequest::Vouch { .. }
         | ReplicaRequest::HasStarted
-        | ReplicaRequest::HasInquired { .. } => return Ok(PeerFrame::No),
+        | ReplicaRequest::HasInquired { .. }
+        | ReplicaRequest::Leases { .. } => return Ok(PeerFrame::No),
         ReplicaRequest::FirstParts(stretches) => {
             let state = &replica.shard(stretches.first().ok_or(PeerFrame::No)?.0.group).state;
             let view = state.view();

@@ -42,6 +42,9 @@ impl Split {
 
     /// A link of the server's branch, once that has so many more records.
     async fn link_after(&self, renewals: usize) -> InviteLink {
+        // Without the operator's word the lease would run out meanwhile.
+        sleep(seconds(20)).await;
+        self.scene.first.server(0).confirm_silence().await.unwrap();
         for _ in 0..renewals {
             self.device.hand_off(&self.scene.first.hint()).await.unwrap();
         }

@@ -44,26 +44,6 @@ fn a_reverted_source_that_its_successor_cannot_reach_confirms_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "K723: the old server gave a receipt after the rescue")]
-fn a_server_with_no_witness_confirms_nothing_after_a_rescue() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        let (standby, neighbour) = (scene.site("standby").await, scene.member().await);
-        scene.owner.set_standby(Some(&standby.hint())).await.unwrap();
-        sleep(seconds(5)).await;
-        part(&scene, &scene.first, &standby);
-        standby.each(|node| scene.world.cut(neighbour.node.address(), node.address()));
-        scene.first.each(|node| scene.world.cut("owner:0", node.address()));
-        scene.owner.rescue(None).await.unwrap_err();
-        standby.server(0).reopen(true).await.unwrap();
-        scene.say("rescued").await;
-        sleep(seconds(60)).await;
-        let sent = neighbour.group.send_text(scene.stream, "late").await;
-        assert!(sent.is_err(), "K723: the old server gave a receipt after the rescue");
-    });
-}
-
-#[test]
 #[should_panic(expected = "K1320: one position has two receipts")]
 fn a_standby_that_has_restarted_shows_a_rollback_that_is_shorter_than_a_tick() {
     run(async {

@@ -93,7 +93,9 @@ pub fn group(request: &PeerRequest) -> Option<GroupId> {
         | PeerRequest::LastHeads { tenure }
         | PeerRequest::Deposit { tenure, .. }
         | PeerRequest::Foretold { tenure, .. }
+        | PeerRequest::Inherit { tenure, .. }
         | PeerRequest::Fate { tenure, .. } => Some(tenure.group),
+        PeerRequest::Leases(_) => None,
     }
 }
 

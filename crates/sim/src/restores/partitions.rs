@@ -29,11 +29,20 @@ impl Run {
         let (authority, mut others) = (self.authority(), self.others());
         others.rotate_left(dice.index(2));
         let (standby, third) = (&others[0], &others[1]);
+        authority.name_witness(dice.one_in(2).then_some(cast.home()));
         self.appoint(standby).await;
-        let [near, far] = [&authority, standby].map(|site| self.owners_device(site));
+        let [near, far, left] = [(&authority, "near"), (standby, "far"), (&authority, "left")]
+            .map(|(site, name)| self.owners_device(site, name));
         // Two people who were each given the group could settle two groups.
         let passes_near = dice.one_in(2);
+        // The near side's operator then says to go on without a lease.
+        let is_waived = dice.one_in(2);
         let give_near = async {
+            if is_waived {
+                sleep(seconds(20)).await;
+                let confirm = async { authority.server(0)?.confirm_silence().await.ok() };
+                timeout(seconds(30), confirm).await.ok();
+            }
             for _ in 0..=dice.index(3) {
                 use Order::*;
                 let orders = [Handoff, Handoff, Renewal, Amendment, OtherStandby, Pass];
@@ -58,6 +67,9 @@ impl Run {
                 Err(_) => rescue.await,
             };
             let rescued = cast.stage.vet(&far, rescued);
+            if let Some(&rescue) = rescued.as_ref().ok().filter(|_| !is_waived) {
+                self.expect_no_receipt(&left, rescue).await;
+            }
             for _ in 0..if rescued.is_ok() { dice.index(3) } else { 0 } {
                 let orders = [Order::Renewal, Order::Amendment, Order::Pass];
                 self.give(&far, dice.pick(&orders[..3 - usize::from(passes_near)]), third).await;
@@ -81,9 +93,9 @@ impl Run {
     }
 
     /// One that knows the chain, and no server but `site`.
-    fn owners_device(&self, site: &Operator) -> Group {
+    pub(super) fn owners_device(&self, site: &Operator, name: &str) -> Group {
         let owner = self.cast.owner(0).expect("a keeper owns the group");
-        let address = format!("device-{}-{}", site.name, self.chain().records().len());
+        let address = format!("{name}-{}-{}", site.name, self.chain().records().len());
         let client = self.cast.client(&address, owner.client().keyring().first(), None, None);
         client.restore(GroupState::from_chain((*self.chain()).clone(), &[site.hint()]))
     }

@@ -1,6 +1,8 @@
 //! The rounds of a run in which the owner names standbys, and the group goes to them.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::StreamExt;
 use guildhall_client::{Error, Group};
@@ -55,6 +57,9 @@ impl Run {
             self.bear_with(liar).await;
         }
         let standby = dice.pick(&self.others());
+        let witness =
+            dice.pick(&[None, Some(cast.home().clone()), Some(dice.pick(&self.others()))]);
+        self.authority().name_witness(witness.as_deref());
         self.amid("an appointment", &[&standby, &self.authority()], self.appoint(&standby)).await;
         for _ in 0..dice.index(3) {
             use Fault::*;
@@ -126,7 +131,13 @@ impl Run {
             old.replicas().for_each(|replica| old.kill(replica));
         }
         dice.pause(0..3000).await;
-        self.amid("a rescue", &[standby, standby, self.cast.home()], self.rescue(standby)).await;
+        let left = self.owners_device(&old, "left");
+        let rescue = self.rescue_or_risk(standby);
+        let (tenure, is_risked) =
+            self.amid("a rescue", &[standby, standby, self.cast.home()], rescue).await;
+        if !is_risked && end == End::RescueWhileTheOldAuthorityRuns {
+            self.expect_no_receipt(&left, tenure).await;
+        }
         for _ in 0..if end == End::RescueAndTwoRestores { 2 } else { 0 } {
             dice.pause(1000..5000).await;
             standby.replicas().for_each(|replica| standby.kill(replica));
@@ -192,8 +203,35 @@ impl Run {
     }
 
     pub(super) async fn rescue(&self, standby: &Operator) -> Tenure {
-        let hint = &standby.hint();
-        self.insist(|owner| async move { owner.rescue(Some(hint)).await }).await
+        self.rescue_or_risk(standby).await.0
+    }
+
+    /// The owner takes the risk of a fork once the standby has twice had nobody's word. Also returns whether she did.
+    async fn rescue_or_risk(&self, standby: &Operator) -> (Tenure, bool) {
+        let (hint, refusals) = (&standby.hint(), &AtomicU32::new(0));
+        let rescue = |owner: Group| async move {
+            if refusals.load(Relaxed) >= 2 {
+                self.cast.stage.record.count("standby: a rescue risks a fork");
+                return Ok((owner.rescue_risking_fork(Some(hint)).await?, true));
+            }
+            let rescued = owner.rescue(Some(hint)).await;
+            refusals.fetch_add(matches!(rescued, Err(Error::Stopped { .. })).into(), Relaxed);
+            Ok((rescued?, false))
+        };
+        self.insist(rescue).await
+    }
+
+    /// Has `device`, which has not heard of the `rescue`, write. No server of before that may confirm it.
+    pub(super) async fn expect_no_receipt(&self, device: &Group, rescue: Tenure) {
+        let record = &self.cast.stage.record;
+        record.count("standby: the old server is asked after a rescue");
+        let is_confirmed = device
+            .send_text(device.id().stream(), &format!("after {}", rescue.record))
+            .await
+            .is_ok();
+        if is_confirmed && device.chain().is_some_and(|it| !it.has(rescue.record)) {
+            record.violate(Rule::OneHistory, "the old server gave a receipt after a rescue".into());
+        }
     }
 
     /// Repeats a call of the owner's until it succeeds. The run's time limit ends it.

@@ -29,8 +29,12 @@ fn a_group_goes_from_standby_to_standby_with_no_position_used_twice() {
     });
     let ends = ["RescueWhileTheOldAuthorityRuns", "RescueAndTwoRestores", "RescueInAHandoff"];
     let lies = ["its source calls circles erased", "its source forces a second copy"];
-    for name in ends.into_iter().chain(lies).chain(["dishonest", "a former owner orders a rescue"])
-    {
+    for name in ends.into_iter().chain(lies).chain([
+        "dishonest",
+        "a former owner orders a rescue",
+        "a rescue risks a fork",
+        "the old server is asked after a rescue",
+    ]) {
         assert!(coverage.contains_key(&format!("standby: {name}")), "{name}");
     }
     assert_struck_in(&coverage, ["an appointment", "a rescue"]);

@@ -9,25 +9,25 @@ use serde::{Deserialize, Serialize};
 use super::{Answer, Heard, LeaseId, Question, Version};
 
 /// The questions of one round, and as many that have ended.
-const ROUND_MAX: usize = 1024;
+pub const ROUND_MAX: usize = 1024;
 /// Of those that were not taken, since a server may never take any.
 const REPEATS_MAX: usize = 256;
 
 /// The answer to a round.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Reply<W> {
+pub struct Reply {
     /// What the answers are as of.
     pub version: Version,
     /// The names of the rows that have changed since the asker's version. `None` stands for all.
     pub changed: Option<Vec<u64>>,
     /// One for each question, with whether that was taken. If not, it is asked again.
-    pub answers: Vec<(Answer<W>, bool)>,
+    pub answers: Vec<(Answer, bool)>,
 }
 
 #[derive(Debug)]
 struct Row<W, T> {
     question: Question<W>,
-    heard: Option<(Question<W>, Answer<W>)>,
+    heard: Option<(Question<W>, Answer)>,
     /// When the last round was asked in which the answer stood, once it may have changed.
     stood: Option<T>,
 }
@@ -37,6 +37,8 @@ struct Row<W, T> {
 pub struct Exchange<W, T> {
     rows: BTreeMap<LeaseId, Row<W, T>>,
     due: BTreeSet<LeaseId>,
+    /// Those of them that requests wait for.
+    urgent: BTreeSet<LeaseId>,
     untaken: VecDeque<LeaseId>,
     ended: BTreeMap<LeaseId, Question<W>>,
     /// Of the last reply, and when that was asked for.
@@ -45,8 +47,8 @@ pub struct Exchange<W, T> {
 
 impl<W, T> Default for Exchange<W, T> {
     fn default() -> Self {
-        let (rows, due, untaken, ended) = Default::default();
-        Self { rows, due, untaken, ended, last: None }
+        let (rows, due, urgent, untaken, ended) = Default::default();
+        Self { rows, due, urgent, untaken, ended, last: None }
     }
 }
 
@@ -62,6 +64,11 @@ impl<W: Clone + PartialEq, T: Copy> Exchange<W, T> {
         }
         self.ended.remove(&id);
         self.due.insert(id);
+    }
+
+    /// Has `id` go first, if it is still to be asked about.
+    pub fn hurry(&mut self, id: LeaseId) {
+        self.urgent.extend(self.due.get(&id));
     }
 
     /// Stops asking about `id`, and says so once.
@@ -89,17 +96,14 @@ impl<W: Clone + PartialEq, T: Copy> Exchange<W, T> {
     pub fn poll(&mut self) -> (Questions<W>, Questions<W>) {
         let repeats = self.untaken.drain(..self.untaken.len().min(REPEATS_MAX));
         self.due.extend(repeats.filter(|id| self.rows.contains_key(id)));
-        let due = self.due.iter().take(ROUND_MAX);
+        self.urgent.retain(|id| self.due.contains(id));
+        let due = self.urgent.iter().chain(self.due.difference(&self.urgent)).take(ROUND_MAX);
         let questions = due.map(|id| (*id, self.rows[id].question.clone())).collect();
         (questions, std::iter::from_fn(|| self.ended.pop_first()).take(ROUND_MAX).collect())
     }
 
     /// Takes the `reply` to the `questions` that were `asked` then. Returns the rows that have other answers.
-    pub fn handle(
-        &mut self,
-        (questions, asked): (Questions<W>, T),
-        reply: Reply<W>,
-    ) -> Vec<LeaseId> {
+    pub fn handle(&mut self, (questions, asked): (Questions<W>, T), reply: Reply) -> Vec<LeaseId> {
         if let Some((_, before)) = self.last.replace((reply.version, asked)) {
             let ranges = match reply.changed {
                 Some(names) => names.into_iter().map(|name| named(name..=name)).collect(),

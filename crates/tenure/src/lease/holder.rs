@@ -90,7 +90,7 @@ impl<W: Clone + PartialEq> Holder<W> {
     }
 
     /// What it says to the standby.
-    pub fn answer(&self) -> Answer<W> {
+    pub fn answer(&self) -> Answer {
         let attempts = match self.standing {
             Standing::Fenced(attempt) => vec![attempt],
             _ => Vec::new(),
@@ -138,8 +138,9 @@ impl<W: Clone + PartialEq> Holder<W> {
             return Some(HolderInput::Want(wanted.cloned()));
         }
         let Answer::Renewed(Some(stored)) = heard(Party::Standby)?.answer else { return None };
-        if stored != self.terms {
-            return (stored.serial >= *serial).then_some(HolderInput::Overtake(stored.serial));
+        if stored.asked != *serial || !stored.are_same {
+            let is_ahead = stored.asked == *serial && stored.serial >= *serial;
+            return is_ahead.then_some(HolderInput::Overtake(stored.serial));
         }
         let renews = |new| heard(Party::Witness(new)).is_some_and(Heard::renews);
         (witness != next && next.as_ref().is_none_or(renews)).then_some(HolderInput::Rely(*serial))

@@ -29,6 +29,17 @@ pub enum Party<W> {
     Witness(W),
 }
 
+impl<W> Party<W> {
+    /// The same, with its witness borrowed.
+    pub fn as_ref(&self) -> Party<&W> {
+        match self {
+            Self::Authority => Party::Authority,
+            Self::Standby => Party::Standby,
+            Self::Witness(witness) => Party::Witness(witness),
+        }
+    }
+}
+
 impl<W: Clone> Party<&W> {
     /// The same, with a witness of its own.
     pub fn cloned(self) -> Party<W> {
@@ -87,13 +98,13 @@ pub enum Question<W> {
 
 /// What a row says.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Answer<W> {
+pub enum Answer {
     /// There is no such row, or it has no say yet.
     Abstain,
     /// It has not heard the asker since it was made.
     Who(Nonce),
-    /// The lease runs from the question. The standby adds the terms that it has stored.
-    Renewed(Option<Terms<W>>),
+    /// The lease runs from the question. The standby adds what it has made of the terms.
+    Renewed(Option<Stored>),
     /// The group has been rescued, or may be about to be.
     Refused,
     /// The dismissal is stored, so no rescue can follow.
@@ -107,13 +118,23 @@ pub enum Answer<W> {
     },
 }
 
+/// The serials of the terms that a standby was asked to store, and of those that it has.
+#[allow(missing_docs)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Stored {
+    pub asked: u32,
+    pub serial: u32,
+    /// If not, an authority that has gone back may have used one serial twice.
+    pub are_same: bool,
+}
+
 /// A party's last answer.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Heard<W> {
     /// What it was asked.
     pub question: Question<W>,
     /// What it said.
-    pub answer: Answer<W>,
+    pub answer: Answer,
     /// Whether a question that was asked within a lease's time has shown that it still holds.
     pub is_fresh: bool,
 }

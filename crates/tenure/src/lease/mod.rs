@@ -18,11 +18,11 @@ mod message;
 mod standby;
 mod witness;
 
-pub use exchange::{Exchange, Reply};
+pub use exchange::{Exchange, ROUND_MAX, Reply};
 pub use holder::{Holder, HolderInput};
 pub use journal::{Journal, Version};
 pub use message::{
-    Answer, Attempt, Heard, LeaseId, Nonce, Output, Party, Question, Standing, Terms,
+    Answer, Attempt, Heard, LeaseId, Nonce, Output, Party, Question, Standing, Stored, Terms,
 };
 pub use standby::{Fence, Standby, StandbyInput};
 pub use witness::Witness;

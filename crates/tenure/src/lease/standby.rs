@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Answer, Attempt, Heard, Nonce, Output, Party, Question, Standing, Terms};
+use super::{Answer, Attempt, Heard, Nonce, Output, Party, Question, Standing, Stored, Terms};
 
 /// Lies in the log of the group's copy, which thus decides between a rescue and its cancellation.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -124,12 +124,20 @@ impl<W: Clone + PartialEq> Standby<W> {
         self
     }
 
-    /// What it says to the authority.
-    pub fn answer(&self) -> Answer<W> {
+    /// What it says to the authority's `question`, once it has handled that.
+    pub fn answer(&self, question: &Question<W>) -> Answer {
+        let stored = match question {
+            Question::Terms { terms, .. } => Some(Stored {
+                asked: terms.serial,
+                serial: self.terms.serial,
+                are_same: *terms == self.terms,
+            }),
+            _ => None,
+        };
         match (self.stage, self.attempt) {
             (Stage::New, _) => Answer::Who(self.nonce),
             (Stage::Checking { .. }, _) => Answer::Abstain,
-            (Stage::Following, None) => Answer::Renewed(Some(self.terms.clone())),
+            (Stage::Following, None) => Answer::Renewed(stored),
             (Stage::Dismissed, _) => Answer::Dismissed,
             (Stage::Following | Stage::Orphaned | Stage::Rescued, _) => Answer::Refused,
         }

@@ -57,7 +57,7 @@ impl Witness {
     }
 
     /// What it says to `question`, once it has handled that.
-    pub fn answer<W>(&self, question: &Question<W>) -> Answer<W> {
+    pub fn answer<W>(&self, question: &Question<W>) -> Answer {
         match question {
             Question::Fence { .. } if !self.has_heard_standby => Answer::Who(self.nonce),
             Question::Fence { .. } => Answer::Words {

@@ -139,7 +139,9 @@ impl World {
             (Party::Authority, _) => unreachable!("only the standby asks it"),
             (Party::Standby, _) => {
                 let row = self.standby.take().unwrap_or(Standby::new(self.nonces[2]));
-                self.standby.insert(row.handle(StandbyInput::Asked(question.clone()))).answer()
+                self.standby
+                    .insert(row.handle(StandbyInput::Asked(question.clone())))
+                    .answer(&question)
             }
             (&Party::Witness(at), Question::Peek) => {
                 self.witnesses[at].as_ref().map_or(Answer::Abstain, |it| it.answer(&question))

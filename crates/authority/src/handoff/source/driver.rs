@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use guildhall_copy::CHUNK_BYTES;
 use guildhall_flow::{RETRY_MAX, backoff};
-use guildhall_machine::{Attempt, Command, Group, Misdated, NextStep, Outcome, Phase, SourceStep};
+use guildhall_machine::{
+    Attempt, Command, Group, HolderRow, Misdated, NextStep, Outcome, Phase, SourceStep,
+};
 use guildhall_protocol::{Card, Claim, HandoffOutcome, Hash, Record, Signed, Succession};
 use guildhall_replica::peer::{PeerFrame, PeerRequest, ReplicaRequest, all_replicas_say};
 use guildhall_tenure::fate::Fate;
@@ -182,6 +184,15 @@ impl Driver {
             && card.is_valid();
         if !is_good {
             return Err(declined);
+        }
+        // A group that has never had a standby has no lease, and the target no row from an earlier stay.
+        if tenure.chain.has_had_any_standby() {
+            let (id, view) = (self.local.id, self.local.shard().view());
+            let row = view.leases.holders.get(&id.group).map(|it| HolderRow::clone(it));
+            let request = PeerRequest::Inherit { tenure: id.next(), attempt: self.number, row };
+            if !matches!(self.call(request).await?, PeerFrame::Yes) {
+                return Err(again("it no longer has the copy"));
+            }
         }
         let done =
             Done::Accepted { is_recorded: recorded.is_some(), has_nothing: sizes.is_empty() };
@@ -363,6 +374,8 @@ impl Driver {
             }
             Step::Freeze(release_by) => SourceStep::FreezeUntil(release_by),
             Step::Release => {
+                // The record would be a rival of a rescue's.
+                self.local.check_lease().await.or(Err(again("the group has no lease")))?;
                 let sealing = self.group.sealing().expect("a freeze follows an acceptance");
                 SourceStep::Release { heads: self.heads, salt: sealing.salt }
             }

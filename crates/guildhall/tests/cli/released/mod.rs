@@ -192,7 +192,8 @@ fn a_backup_of_the_upgraded_data_is_restored_whole_and_gets_a_standby(mut releas
         !owner.json("--direct standby show Guild")[0]["lag_s"].is_null()
     });
     destroy(&mut released.frost);
-    order("--direct rescue Guild", &released.ember);
+    owner.fails("--direct rescue Guild", Kind::PartlyDone, "--risk-fork");
+    owner.ok("--direct rescue Guild --risk-fork");
     for name in ["ada", "dee"] {
         released
             .world

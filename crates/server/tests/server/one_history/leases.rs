@@ -69,7 +69,7 @@ fn with_both_dead_it_goes_on_when_one_returns_or_the_owner_or_the_operator_says_
             assert!(scene.owner.snapshot().await.is_err());
             match way {
                 0 => sites[0].start_all().await,
-                1 => scene.owner.set_standby(None).await.unwrap(),
+                1 => scene.owner.dismiss_standby_risking_fork().await.unwrap(),
                 _ => scene.first.server(0).confirm_silence().await.unwrap(),
             }
             scene.say("served").await;
@@ -102,7 +102,7 @@ fn the_rescuers_answer_renews_no_lease() {
 }
 
 /// Whether `replica` of the first server gives a receipt.
-async fn confirms(scene: &Scene, wire: &Wire, replica: usize) -> bool {
+pub async fn confirms(scene: &Scene, wire: &Wire, replica: usize) -> bool {
     let entry = wire.entry(&key_of("owner"), scene.stream, text("late"));
     let answer = wire.call((&scene.first, replica), &wire.submit(vec![entry])).await;
     matches!(answer, guildhall_protocol::Frame::Verdicts(_))

@@ -24,6 +24,7 @@ pub mod settlements;
 mod starts;
 mod stranded;
 pub mod switch_faults;
-pub mod unheard;
+pub mod two_of_three;
+mod unheard;
 mod verdicts;
 pub mod vouches;

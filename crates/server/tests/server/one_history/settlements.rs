@@ -44,7 +44,11 @@ impl Guarded {
         for other in [&self.standby, &self.home] {
             other.each(|node| scene.world.cut(local.node.address(), node.address()));
         }
-        self.split(&[&scene.first, &target]).hand_off(&target.hint()).await.unwrap();
+        let device = self.split(&[&scene.first, &target]);
+        // Without the operator's word the target would have no lease.
+        sleep(seconds(20)).await;
+        scene.first.server(0).confirm_silence().await.unwrap();
+        device.hand_off(&target.hint()).await.unwrap();
         local.group.send_text(scene.stream, "handed").await.unwrap();
         scene.owner.rescue(None).await.unwrap();
         scene.say("rescued").await;
@@ -169,7 +173,7 @@ fn rivals_with_no_witness_meet_and_a_server_that_was_tenures_ahead_can_have_the_
             device.group.hand_off(&target.hint()).await.unwrap();
         }
         assert!(matches!(scene.owner.rescue(None).await, Err(Error::Stopped { .. })));
-        standby.server(0).reopen(true).await.unwrap();
+        scene.owner.rescue_risking_fork(None).await.unwrap();
         sleep(5 * MINUTE).await;
         target.crash_all();
         target.start_all().await;

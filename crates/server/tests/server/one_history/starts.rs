@@ -164,12 +164,10 @@ fn a_witness_that_speaks_another_version_stops_no_group() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
         let homes = [add_witness(&scene, "dead").await, add_witness(&scene, "other").await];
-        let standby = scene.site("standby").await;
-        scene.owner.set_standby(Some(&standby.hint())).await.unwrap();
         sleep(seconds(30)).await;
         scene.first.stop_all().await;
         homes[0].crash_all();
-        [&homes[1], &standby].into_iter().for_each(|it| upgrade(it, Later::Incompatible));
+        upgrade(&homes[1], Later::Incompatible);
         scene.first.start_all().await;
         for _ in 0..5 {
             scene.say("served").await;

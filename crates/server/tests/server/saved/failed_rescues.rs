@@ -2,24 +2,28 @@
 
 use futures::{StreamExt, stream};
 use guildhall_client::Error;
-use guildhall_protocol::*;
+use guildhall_server::peers::PeerRequest;
 
 use crate::harness::*;
-use crate::saved::standbys::{Guarded, ONE};
+use crate::saved::standbys::Guarded;
 use crate::stage::*;
 
-/// The standby loses its way to the other servers while it waits for a dead home. The first server
-/// then returns.
+/// The witness gives its word, but the standby loses its way to the other servers before that arrives.
+/// The first server then returns.
 async fn after_a_failed_rescue() -> Guarded {
     let it = Guarded::new().await;
-    let (scene, dead) = (&it.scene, it.scene.home("dead").await);
-    scene.join(&scene.resident(&dead).await).await;
-    sleep(seconds(5)).await;
+    let scene = &it.scene;
     scene.first.crash_all();
-    dead.each(|node| node.pause());
+    it.home.alter(|called, response| match called.peer_request() {
+        Some(PeerRequest::Leases(_)) => {
+            response.filter(|_| async { false }).chain(stream::pending()).boxed()
+        }
+        _ => response,
+    });
     let cut_off = async {
         sleep(seconds(2)).await;
         [&it.home, &scene.first].iter().for_each(|site| part(scene, &it.standby, site));
+        it.home.alter(|_, response| response);
     };
     assert!(matches!(
         tokio::join!(scene.owner.rescue(None), cut_off).0,
@@ -45,7 +49,6 @@ async fn has_text(it: &Guarded, text: &str) -> bool {
 fn a_rescue_that_failed_leaves_a_standby_that_can_rescue_later() {
     run(async {
         let it = after_a_failed_rescue().await;
-        it.scene.say("while the owner reaches both").await;
         assert_goes_on(&it).await;
         sleep(seconds(2)).await;
         it.rescue().await;
@@ -76,32 +79,18 @@ fn a_rescue_that_failed_does_nothing_if_only_a_witness_has_heard_that_the_server
     });
 }
 
+/// K926
 #[test]
-fn a_loss_that_only_a_dead_witness_had_filed_takes_nothing_that_was_saved_until_it_returns() {
+fn a_rescue_that_failed_stays_undone_when_a_witness_returns_with_its_word() {
     run(async {
-        let it = Guarded::new().await;
-        it.scene.first.crash_all();
-        it.home.alter(|called, response| match called.request() {
-            Some(Request::Compare { chain: Some(chain), .. })
-                if matches!(chain.records.last(), Some(Record::Loss(_))) =>
-            {
-                response.filter(|_| async { false }).chain(stream::pending()).boxed()
-            }
-            Some(Request::Vouch { .. }) => stream::pending().boxed(),
-            _ => response,
-        });
-        let die = async {
-            sleep(seconds(2)).await;
-            it.home.crash_all();
-        };
-        assert!(tokio::join!(it.scene.owner.rescue(None), die).0.is_err());
-        it.scene.first.start_all().await;
-        assert!(it.scene.say("meanwhile").await < ONE);
+        let it = after_a_failed_rescue().await;
+        it.home.crash_all();
+        it.scene.world.heal();
+        it.scene.say("meanwhile").await;
         sleep(seconds(60)).await;
         it.home.start_all().await;
-        within(seconds(120), "it serves", || it.standby.status(0).groups == 1).await;
-        sleep(seconds(60)).await;
-        assert!(has_text(&it, "meanwhile").await);
+        assert_goes_on(&it).await;
+        assert!(it.standby.status(0).groups == 0 && has_text(&it, "meanwhile").await);
     });
 }
 

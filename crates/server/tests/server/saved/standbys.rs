@@ -487,7 +487,7 @@ fn with_no_witness_a_rescue_waits_for_the_standbys_operator() {
         assert_eq!(it.standby.server(0).reopen(true).await, Ok(vec![]));
         let stopped = Error::Stopped { server: it.standby.key() };
         assert_eq!(it.scene.owner.rescue(None).await, Err(stopped));
-        let outcomes = it.standby.server(0).reopen(true).await.unwrap();
+        let outcomes = it.standby.server(0).reopen_group(it.scene.owner.id(), true).await.unwrap();
         assert!(matches!(outcomes[..], [(_, Reopening::Reopened { .. })]), "{outcomes:?}");
         it.rescue().await;
     });
@@ -564,7 +564,8 @@ fn a_handoff_that_a_rescue_overtakes_is_not_reported_as_done() {
         sleep(ms(100)).await;
         other.rescue(None).await.unwrap();
         scene.world.heal();
-        assert_eq!(wait.await.unwrap(), Err(Refusal::StaleChain.into()));
+        // The source hears of the rescue only once that serves, and has given the handoff up by then.
+        assert_eq!(wait.await.unwrap(), Err(Error::HandoffFailed(HandoffOutcome::Stalled)));
     });
 }
 

@@ -1,6 +1,5 @@
-//! A loss is stored before it is shown: rescues that are cut short, meet another, or fail.
+//! Rescues and reopenings that meet another, or fail.
 
-use futures::{StreamExt, stream};
 use guildhall_client::Error;
 use guildhall_protocol::*;
 use guildhall_server::Reopening;
@@ -10,53 +9,10 @@ use crate::one_history::rival_branches::show;
 use crate::saved::standbys::Guarded;
 use crate::stage::*;
 
-/// A rescue whose one witness has answered the question, but not the record.
-async fn rescue_halfway() -> Guarded {
-    let it = Guarded::new().await;
-    it.scene.owner.set_standing_order(false).await.unwrap();
-    sleep(seconds(2)).await;
-    it.scene.first.crash_all();
-    it.home.alter(|called, response| match called.request() {
-        Some(Request::Compare { chain: Some(chain), .. })
-            if matches!(chain.records.last(), Some(Record::Loss(_))) =>
-        {
-            stream::pending().boxed()
-        }
-        _ => response,
-    });
-    assert_eq!(it.scene.owner.rescue(None).await, Err(Error::Stopped { server: it.standby.key() }));
-    let status = it.standby.status(0);
-    assert_eq!((status.groups, status.kept_orders), (0, vec![it.scene.owner.id()]));
-    it
-}
-
 async fn assert_rescued_once(it: &Guarded) {
     assert_eq!(it.scene.owner.rescue(None).await.unwrap().number, 1);
     it.scene.say("after").await;
     it.scene.audit().await;
-}
-
-#[test]
-fn the_operator_finishes_a_rescue_that_has_lost_its_last_witness() {
-    run(async {
-        let it = rescue_halfway().await;
-        let outcomes = it.standby.server(1).reopen(true).await.unwrap();
-        assert!(matches!(outcomes[..], [(_, Reopening::Reopened { .. })]), "{outcomes:?}");
-        assert_rescued_once(&it).await;
-    });
-}
-
-#[test]
-fn a_rescue_that_a_power_cut_has_interrupted_finishes_by_itself() {
-    run(async {
-        let it = rescue_halfway().await;
-        for site in [&it.standby, &it.home] {
-            site.crash_all();
-            site.start_all().await;
-        }
-        within(seconds(30), "it serves", || it.standby.status(0).groups == 1).await;
-        assert_rescued_once(&it).await;
-    });
 }
 
 #[test]

@@ -185,7 +185,8 @@ fn a_standbys_lag_does_not_show_its_owner_when_hidden_circles_are_written_to() {
     let steps = [NameStandby, Nothing, Nothing, Nothing, Post(0), Nothing, Nothing];
     let [with, without] =
         [2, 0].map(|circles| run(transcript(&steps, &busy(circles, steps.len()), honest)));
-    let is_lag = |bytes: &[u8]| matches!(decode_message(bytes), Ok(Frame::Lag(Some(_))));
+    let is_lag =
+        |bytes: &[u8]| matches!(decode_message(bytes), Ok(Frame::Lag { lag_s: Some(_), .. }));
     let lags = with.iter().filter(|(_, bytes)| bytes.get(4..).is_some_and(is_lag));
     assert_eq!(lags.count(), steps.len() - 1);
     assert_eq!(first_difference(&with, &without), None);

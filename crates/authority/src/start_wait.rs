@@ -1,7 +1,6 @@
-//! A group that has witnesses is not served while all of them are silent, if they may know better.
+//! After a start, a group that has witnesses is not served until one has had the chance to show a lost tick.
 //!
-//! That is so after a start, until one has had the chance to show a lost tick, and at any time if the
-//! group has a standby, which may have rescued it. Only a home that has filed the chain is waited for.
+//! Only a home that has filed the chain is waited for.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -46,7 +45,7 @@ impl Authority {
     /// The servers of which one must answer before `group` is served. Empty if it waits for none.
     fn awaited_by<'a>(&self, group: &'a Group) -> Vec<&'a Hint> {
         let has_inquired = self.has_inquired(group.id().group) || self.has_named_witness();
-        if !group.tenure.governs() || has_inquired && group.tenure.standby().is_none() {
+        if !group.tenure.governs() || has_inquired {
             return Vec::new();
         }
         // A server that has rescued the group answers too, but without its chain.
@@ -93,6 +92,7 @@ impl Authority {
     /// only once it has filed the chain anew.
     pub async fn confirm_silence(&self) -> Result<(), Problem> {
         self.give_up_witnesses().await?;
+        self.waive_leases().await?;
         // They are asked anew, since a fellow may be waiting where this replica is not.
         let (all, mut silent) = (self.all_lessors(), BTreeSet::new());
         let mut answers = FuturesUnordered::new();
@@ -130,8 +130,8 @@ impl LocalTenure {
         self.recent().await
     }
 
-    /// Ends the request unless the witnesses have had their say, and lately enough.
-    pub(crate) async fn check_lease(&self) -> Answer<()> {
+    /// Ends the request unless the witnesses have had their say since the start.
+    pub(crate) async fn check_start(&self) -> Answer<()> {
         if !self.authority.has_started()
             && self.glance().is_some_and(|it| it.group.tenure.governs())
         {

@@ -1,0 +1,19 @@
+//! Runs the rows by which [three servers decide who may sign](guildhall_tenure::lease).
+//!
+//! Each replica asks for itself, so a lease is timed by the clock of the process that signs. One line to
+//! each other server carries the questions of all groups. `rows` turns the answers into further questions
+//! and commits, and `answers` is the other end.
+
+mod answers;
+mod calls;
+mod choice;
+mod lines;
+pub mod log;
+mod rows;
+mod signing;
+
+pub use self::answers::Answering;
+pub use self::calls::relay;
+pub use self::lines::Lines;
+pub use self::rows::{authority_of, follow_rows};
+pub use self::signing::inherit;

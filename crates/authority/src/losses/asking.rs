@@ -1,0 +1,131 @@
+//! Asks a group's other servers what they have heard of it, and shows them a loss.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use guildhall_flow::{RETRY_MAX, WAIT_LIMIT, backoff};
+use guildhall_host::Lane;
+use guildhall_machine::{Group, Known};
+use guildhall_protocol::{Chain, Hint};
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+use crate::Authority;
+use crate::comparing::Filed;
+use crate::peers::Peer;
+use crate::witnesses::{possible_rivals, witnesses_of};
+
+/// A server that is asked, about any number of groups.
+struct Other {
+    link: Peer,
+    /// It has let a whole wait pass, so it costs the other groups none.
+    is_silent: AtomicBool,
+}
+
+impl Drop for Other {
+    fn drop(&mut self) {
+        self.link.close();
+    }
+}
+
+/// The servers that one command has asked.
+pub struct Others<'a> {
+    authority: &'a Authority,
+    links: Mutex<BTreeMap<Hint, Arc<Other>>>,
+}
+
+impl<'a> Others<'a> {
+    pub fn new(authority: &'a Authority) -> Self {
+        Self { authority, links: Mutex::default() }
+    }
+
+    /// Compares `known` with every other server that may know the group. Returns whether any does.
+    pub async fn ask(&self, copy: &Group, known: &Known) -> bool {
+        let others = self.named_by(copy, known.hint());
+        // The owner has given up a copy's source, and any authority since. They are waited for only if
+        // nobody else answers.
+        let given_up = [copy.tenure.counterpart(), known.hint()].map(|it| Some(it?.server));
+        let is_awaited = |other: &Other| {
+            !copy.tenure.is_copy() || !given_up.contains(&Some(other.link.server()))
+        };
+        let mut awaited = others.iter().filter(|it| is_awaited(it)).count();
+        let mut answers = FuturesUnordered::new();
+        for other in &others {
+            answers.push(self.call(other, known).map(|filed| (filed, is_awaited(other))));
+        }
+        let mut is_answered = false;
+        while (awaited > 0 || !is_answered)
+            && let Some((filed, was_awaited)) = answers.next().await
+        {
+            awaited -= usize::from(was_awaited);
+            is_answered |= filed.is_some();
+        }
+        is_answered
+    }
+
+    /// Whether any other server files the loss that ends `chain`.
+    pub async fn show(&self, copy: &Group, chain: &Arc<Chain>) -> bool {
+        let (known, others) = (Known::from(chain.clone()), self.audience(copy));
+        let mut answers = FuturesUnordered::new();
+        for other in &others {
+            answers.push(self.call(other, &known));
+        }
+        while let Some(filed) = answers.next().await {
+            if filed.is_some_and(|it| it.has(&known.chain)) {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// The servers that are shown the loss by which `copy` goes on.
+    fn audience(&self, copy: &Group) -> Vec<Arc<Other>> {
+        let before = self.authority.replica.known(copy.id().group);
+        let given_up = before.as_ref().and_then(|it| it.hint());
+        self.named_by(copy, possible_rivals(copy, None).chain(given_up))
+    }
+
+    /// The servers that `copy` names, and `more`.
+    fn named_by<'b>(
+        &self,
+        copy: &'b Group,
+        more: impl IntoIterator<Item = &'b Hint>,
+    ) -> Vec<Arc<Other>> {
+        let replica = &self.authority.replica;
+        let hints = witnesses_of(copy, replica.shard(copy.id().group).log.now());
+        let hints = hints.chain(copy.tenure.counterpart()).chain(more);
+        let hints = BTreeSet::from_iter(hints.chain(&copy.tenure.awaited.homes));
+        let others = hints.into_iter().filter(|hint| hint.server != replica.config.key.public());
+        others.map(|hint| self.other(hint)).collect()
+    }
+
+    fn other(&self, hint: &Hint) -> Arc<Other> {
+        let link = || Peer::new(&self.authority.replica, hint);
+        let new = || Arc::new(Other { link: link(), is_silent: false.into() });
+        self.links.lock().entry(hint.clone()).or_insert_with(new).clone()
+    }
+
+    /// Shows `known` to that server, and learns what it has filed.
+    async fn call(&self, other: &Other, known: &Known) -> Option<Filed> {
+        let (way, group) = ((&other.link, Lane::Live), known.chain.group());
+        let insist = async {
+            for failures in 1.. {
+                if other.is_silent.load(Ordering::Relaxed) {
+                    break;
+                }
+                if let Some(filed) = self.authority.compare(way, group, Some(known)).await {
+                    return filed;
+                }
+                let random = self.authority.replica.host.random.below(u64::MAX);
+                sleep(backoff(failures, RETRY_MAX, random)).await;
+            }
+            None
+        };
+        let answer = timeout(WAIT_LIMIT, insist).await;
+        other.is_silent.fetch_or(answer.is_err(), Ordering::Relaxed);
+        answer.ok()?
+    }
+}

@@ -1,0 +1,85 @@
+//! The rows by which [three servers decide who may sign](guildhall_tenure::lease), as a log stores them.
+
+use std::sync::Arc;
+
+use guildhall_protocol::{GroupId, Hash, Hint, LossOrder, Signed, Time};
+use guildhall_tenure::lease::{
+    Holder, HolderInput, LeaseId, Nonce, Question, Standby, StandbyInput, Witness,
+};
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+/// All that one log has of leases.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Leases {
+    /// That of the log's history in which the standby's and the witness's rows were made.
+    pub branch: u64,
+    /// As a group's authority, or the target of its handoff.
+    pub holders: OrdMap<GroupId, Arc<HolderRow>>,
+    pub standbys: OrdMap<GroupId, Arc<StandbyRow>>,
+    /// Only the first log has any.
+    pub witnesses: OrdMap<LeaseId, Witness>,
+    /// The rescues that owners have signed ahead. Each is good until its owner's next record.
+    pub orders: OrdMap<GroupId, Arc<Signed<LossOrder>>>,
+}
+
+impl Leases {
+    /// The log's data may have gone back, so this server has no say until it has heard the others.
+    pub(crate) fn forget(&mut self) {
+        self.standbys.clear();
+        self.witnesses.clear();
+    }
+
+    /// What outlasts a restore.
+    pub(crate) fn for_backup(&self) -> Self {
+        Self { holders: self.holders.clone(), orders: self.orders.clone(), ..Self::default() }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HolderRow {
+    pub id: LeaseId,
+    /// See [`guildhall_protocol::Chain::appointment`].
+    pub appointment: Hash,
+    pub standby: Hint,
+    pub holder: Holder<Hint>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StandbyRow {
+    pub id: LeaseId,
+    pub appointment: Hash,
+    pub standby: Standby<Hint>,
+    /// When a rescue was last ordered.
+    pub ordered: Time,
+}
+
+/// One change of [`Leases`]. Any may come late, or twice.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum LeaseStep {
+    /// Begins the row of a group that has a standby, or gives it the standby's new addresses.
+    Hold(GroupId),
+    Holder(GroupId, LeaseId, HolderInput<Hint>),
+    /// Takes the source's row for the copy of this attempt.
+    Inherit(crate::TenureId, u64, Option<HolderRow>),
+    /// Drops the row of a group of which no tenure is left here.
+    Leave(GroupId),
+    /// Begins the standby's row, if the filed chain has this appointment.
+    Follow {
+        group: GroupId,
+        id: LeaseId,
+        appointment: Hash,
+        nonce: Nonce,
+    },
+    Standby(GroupId, LeaseId, StandbyInput<Hint>),
+    /// The witness's row is made with `nonce` if there is none.
+    Witness {
+        id: LeaseId,
+        nonce: Nonce,
+        question: Question<Hint>,
+    },
+    /// The asker has stopped asking the witness this.
+    End(LeaseId, Question<Hint>),
+    /// Keeps a rescue that its owner has signed ahead.
+    Keep(Box<Signed<LossOrder>>),
+}

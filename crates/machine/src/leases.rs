@@ -1,0 +1,145 @@
+//! Hands each [`LeaseStep`] to its row.
+
+use std::sync::Arc;
+
+use guildhall_protocol::{GroupId, Hash, Hint, Record, Tag, hash};
+use guildhall_tenure::lease::{
+    Attempt, Holder, HolderInput, LeaseId, Standby, StandbyInput, Witness,
+};
+
+use crate::{HolderRow, LeaseStep, Phase, StandbyRow, TenureState, View};
+
+/// The rows that a server keeps as a witness. Past this, further groups find no witness in it.
+pub const WITNESSED_MAX: usize = 400_000;
+
+impl TenureState {
+    /// It follows from the key, so a server that has gone back names the appointment as it did before.
+    fn lease_id(&self, appointment: Hash) -> LeaseId {
+        let Hash(bytes) = hash(Tag::Server, &("lease", &self.key, appointment));
+        let name = u64::from_le_bytes(std::array::from_fn(|index| bytes[index]));
+        LeaseId { name, secret: std::array::from_fn(|index| bytes[16 + index]) }
+    }
+}
+
+impl View {
+    /// See [`crate::Command::Leases`].
+    pub(super) fn lease_steps(&mut self, branch: u64, steps: Vec<LeaseStep>) {
+        if std::mem::replace(&mut self.leases.branch, branch) != branch {
+            self.leases.forget();
+        }
+        steps.into_iter().for_each(|step| _ = self.lease_step(step));
+    }
+
+    /// `None` if it changes nothing.
+    pub fn lease_step(&mut self, step: LeaseStep) -> Option<()> {
+        match step {
+            LeaseStep::Hold(group) => self.hold_lease(group),
+            LeaseStep::Holder(group, id, input) => self.holder_step(group, id, input),
+            LeaseStep::Inherit(tenure, attempt, row) => {
+                let copy = &self.groups.get(&tenure)?.tenure;
+                (copy.incoming().is_some() && copy.arrival == attempt).then_some(())?;
+                self.set_holder(tenure.group, row)
+            }
+            LeaseStep::Leave(group) => {
+                self.held(group)
+                    .all(|it| matches!(it.tenure.phase, Phase::Standby))
+                    .then_some(())?;
+                self.set_holder(group, None)
+            }
+            LeaseStep::Follow { group, id, appointment, nonce } => {
+                let is_kept =
+                    |old: &Arc<StandbyRow>| old.id == id || old.standby.attempt().is_some();
+                let is_new = self.directory.get(&group)?.chain.appointment() == Some(appointment)
+                    && !self.leases.standbys.get(&group).is_some_and(is_kept);
+                let row = StandbyRow { id, appointment, standby: Standby::new(nonce), ordered: 0 };
+                is_new.then(|| drop(self.leases.standbys.insert(group, Arc::new(row))))
+            }
+            LeaseStep::Standby(group, id, input) => self.standby_step(group, id, input),
+            LeaseStep::Witness { id, nonce, question } => {
+                let rows = &mut self.leases.witnesses;
+                let old = rows.get(&id).cloned();
+                (old.is_some() || rows.len() < WITNESSED_MAX).then_some(())?;
+                let new = old.clone().unwrap_or(Witness::new(nonce)).handle(&question);
+                (old.as_ref() != Some(&new)).then(|| drop(rows.insert(id, new)))
+            }
+            LeaseStep::End(id, question) => {
+                self.leases.witnesses.get(&id)?.ends_with(&question).then_some(())?;
+                self.leases.witnesses.remove(&id).map(drop)
+            }
+            LeaseStep::Keep(order) => {
+                let group = order.value.group;
+                self.directory.get(&group)?.chain.awaits(&order.value).then_some(())?;
+                self.leases.orders.insert(group, order.into());
+                Some(())
+            }
+        }
+    }
+
+    /// Whether a handoff has the holder's row of `group`, which then must not change.
+    pub fn is_lease_in_handoff(&self, group: GroupId) -> bool {
+        self.held(group).any(|it| it.tenure.outgoing().is_some() || it.tenure.incoming().is_some())
+    }
+
+    fn hold_lease(&mut self, group: GroupId) -> Option<()> {
+        let tenure = &self.held(group).find(|it| matches!(it.tenure.phase, Phase::Serving))?.tenure;
+        let (appointment, standby) = (tenure.chain.appointment()?, tenure.standby()?.clone());
+        let row = match self.leases.holders.get(&group) {
+            Some(old) if old.appointment != appointment => return None,
+            Some(old) => HolderRow { standby, ..HolderRow::clone(old) },
+            None => {
+                let (id, holder) = (tenure.lease_id(appointment), Holder::default());
+                HolderRow { id, appointment, standby, holder }
+            }
+        };
+        self.set_holder(group, Some(row))
+    }
+
+    fn holder_step(&mut self, group: GroupId, id: LeaseId, input: HolderInput<Hint>) -> Option<()> {
+        let old = self.leases.holders.get(&group).filter(|it| it.id == id)?;
+        // A group that waits could else neither end its handoff nor go on.
+        (input == HolderInput::Waive || !self.is_lease_in_handoff(group)).then_some(())?;
+        let new = old.holder.clone().handle(input);
+        self.set_holder(group, new.map(|holder| HolderRow { holder, ..HolderRow::clone(old) }))
+    }
+
+    fn set_holder(&mut self, group: GroupId, row: Option<HolderRow>) -> Option<()> {
+        (self.leases.holders.get(&group).map(Arc::as_ref) != row.as_ref()).then_some(())?;
+        match row {
+            Some(row) => self.leases.holders.insert(group, Arc::new(row)),
+            None => self.leases.holders.remove(&group),
+        };
+        Some(())
+    }
+
+    fn standby_step(
+        &mut self,
+        group: GroupId,
+        id: LeaseId,
+        input: StandbyInput<Hint>,
+    ) -> Option<()> {
+        let old = self.leases.standbys.get(&group).filter(|it| it.id == id)?;
+        let ordered = if matches!(input, StandbyInput::Begin(_)) { self.time } else { old.ordered };
+        let new = StandbyRow { standby: old.standby.clone().handle(input), ordered, ..**old };
+        (new != **old).then(|| drop(self.leases.standbys.insert(group, Arc::new(new))))
+    }
+
+    pub(super) fn is_rescuing(&self, group: GroupId, attempt: Attempt) -> bool {
+        self.leases.standbys.get(&group).is_some_and(|it| it.standby.attempt() == Some(attempt))
+    }
+
+    /// A tenure of `group` has begun here by a loss.
+    pub(super) fn lease_after_loss(&mut self, group: GroupId) -> Option<()> {
+        self.leases.orders.remove(&group);
+        if let Some(id) = self.leases.standbys.get(&group).map(|it| it.id) {
+            self.standby_step(group, id, StandbyInput::Serve);
+        }
+        // The loss has dismissed the standby, which another server must store. Not so if the owner has
+        // taken the group from another server or branch, for which that one may never be able to.
+        let chain = &self.directory.get(&group)?.chain;
+        let Record::Loss(loss) = chain.records().last()? else { return None };
+        let order = loss.value.order.as_ref().map(|it| &it.value);
+        let is_taken = chain.tenures().iter().nth_back(1)?.server != loss.value.server
+            || order.is_some_and(|it| it.overrules.is_some() || it.settles.is_some());
+        is_taken.then(|| self.set_holder(group, None))?
+    }
+}

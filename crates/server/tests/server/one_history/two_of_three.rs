@@ -1,0 +1,270 @@
+//! The authority, its standby and its named witness decide who may sign, and no member's home does.
+
+use futures::future::join_all;
+use guildhall_client::Error;
+use guildhall_protocol::Policy;
+use guildhall_server::{Config, Reopening};
+
+use super::leases::confirms;
+use super::starts::add_witness;
+use crate::harness::*;
+use crate::stage::*;
+
+struct Three {
+    scene: Scene,
+    standby: Site,
+    witness: Site,
+    /// A member's.
+    home: Site,
+}
+
+fn name_witness(site: &Site, witness: &Site) {
+    let config = Config { witness: Some(witness.hint()), ..site.config.clone() };
+    site.replicas()
+        .for_each(|replica| site.server(replica).reload(Config { replica, ..config.clone() }));
+}
+
+impl Three {
+    async fn new() -> Self {
+        let scene = Scene::new(Policy::Full).await;
+        let (standby, witness) = (scene.site("standby").await, scene.home("witness").await);
+        let home = add_witness(&scene, "home").await;
+        name_witness(&scene.first, &witness);
+        scene.owner.set_standby(Some(&standby.hint())).await.unwrap();
+        sleep(seconds(2)).await;
+        let it = Self { scene, standby, witness, home };
+        it.assert_witness_is(&it.witness).await;
+        it
+    }
+
+    async fn assert_witness_is(&self, site: &Site) {
+        assert_eq!(self.scene.owner.standby().await.unwrap().unwrap().witness, Some(site.key()));
+    }
+
+    /// Cuts `site` off from the standby and the owner, either of whom would tell it of a rescue.
+    fn estrange(&self, site: &Site) {
+        part(&self.scene, site, &self.standby);
+        site.each(|node| self.scene.world.cut("owner:0", node.address()));
+    }
+
+    async fn assert_first_confirms_nothing(&self, wire: &Wire) {
+        let asks = self.scene.first.replicas().map(|replica| confirms(&self.scene, wire, replica));
+        assert_eq!(join_all(asks).await, [false; 3]);
+    }
+
+    async fn assert_rescue_fails(&self) {
+        assert!(matches!(self.scene.owner.rescue(None).await, Err(Error::Stopped { .. })));
+        assert_eq!(self.standby.status(0).groups, 0);
+    }
+}
+
+#[test]
+fn a_home_on_the_old_servers_side_renews_no_lease() {
+    run(async {
+        let it = Three::new().await;
+        let wire = it.scene.wire(None);
+        [&it.scene.first, &it.home].into_iter().for_each(|site| it.estrange(site));
+        it.scene.owner.rescue(None).await.unwrap();
+        for _ in 0..10 {
+            it.assert_first_confirms_nothing(&wire).await;
+            sleep(seconds(10)).await;
+        }
+    });
+}
+
+#[test]
+fn a_rescue_that_has_failed_never_takes_effect_and_the_witness_renews_again() {
+    run(async {
+        let it = Three::new().await;
+        part(&it.scene, &it.scene.first, &it.standby);
+        // The witness gives its word, which never arrives.
+        it.standby
+            .each(|node| it.scene.world.cut_one_way(it.witness.node(0).address(), node.address()));
+        it.assert_rescue_fails().await;
+        it.scene.world.heal();
+        sleep(seconds(180)).await;
+        assert_eq!(it.standby.status(0).groups, 0);
+        it.standby.crash_all();
+        sleep(seconds(30)).await;
+        assert_eq!(
+            it.scene.owner.send_text(it.scene.stream, "x").await.unwrap().header().tenure,
+            0
+        );
+    });
+}
+
+#[test]
+fn a_rescue_whose_call_has_died_is_cancelled() {
+    run(async {
+        let it = Three::new().await;
+        part(&it.scene, &it.scene.first, &it.standby);
+        let _ = tokio::time::timeout(seconds(2), it.scene.owner.rescue(None)).await;
+        it.standby.crash_all();
+        it.standby.start_all().await;
+        sleep(seconds(20)).await;
+        assert!(it.scene.owner.snapshot().await.is_err());
+        sleep(seconds(120)).await;
+        assert_eq!(
+            it.scene.owner.send_text(it.scene.stream, "x").await.unwrap().header().tenure,
+            0
+        );
+    });
+}
+
+#[test]
+fn without_the_witness_a_rescue_takes_the_old_servers_word_or_the_owners_risk() {
+    for is_reached in [true, false] {
+        run(async {
+            let it = Three::new().await;
+            it.witness.crash_all();
+            if is_reached {
+                it.scene.owner.rescue(None).await.unwrap();
+                return it.assert_first_confirms_nothing(&it.scene.wire(None)).await;
+            }
+            it.scene.first.crash_all();
+            it.assert_rescue_fails().await;
+            it.scene.owner.rescue_risking_fork(None).await.unwrap();
+            it.scene.say("rescued").await;
+        });
+    }
+}
+
+/// K723
+#[test]
+fn a_server_with_no_third_is_not_rescued_from_while_it_may_sign() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let standby = scene.site("standby").await;
+        scene.owner.set_standby(Some(&standby.hint())).await.unwrap();
+        sleep(seconds(5)).await;
+        part(&scene, &scene.first, &standby);
+        assert!(matches!(scene.owner.rescue(None).await, Err(Error::Stopped { .. })));
+        standby.server(0).reopen(true).await.unwrap();
+        sleep(seconds(60)).await;
+        assert_eq!(standby.status(0).groups, 0);
+        scene.say("it goes on without its standby").await;
+    });
+}
+
+#[test]
+fn a_dead_standby_and_a_strangers_dead_home_stop_nothing() {
+    run(async {
+        let it = Three::new().await;
+        [&it.standby, &it.home].into_iter().for_each(Site::crash_all);
+        sleep(seconds(60)).await;
+        it.scene.say("served").await;
+        it.scene.owner.set_standby(None).await.unwrap();
+        sleep(seconds(1)).await;
+        it.witness.crash_all();
+        sleep(seconds(60)).await;
+        it.scene.say("the witness has stored the dismissal").await;
+    });
+}
+
+#[test]
+fn a_dismissal_that_nobody_has_stored_frees_nothing() {
+    run(async {
+        let it = Three::new().await;
+        let (wire, device) =
+            (it.scene.wire(None), it.scene.device(&key_of("owner"), <_>::default()));
+        device.group.snapshot().await.unwrap();
+        for site in [&it.standby, &it.witness, &it.home] {
+            part(&it.scene, &it.scene.first, site);
+            site.each(|node| it.scene.world.cut(device.node.address(), node.address()));
+        }
+        it.estrange(&it.scene.first);
+        device.group.set_standby(None).await.unwrap();
+        it.scene.owner.rescue(None).await.unwrap();
+        it.assert_first_confirms_nothing(&wire).await;
+    });
+}
+
+#[test]
+fn a_change_of_witness_counts_once_the_standby_has_stored_it() {
+    for is_stored in [true, false] {
+        run(async {
+            let it = Three::new().await;
+            let (wire, new) = (it.scene.wire(None), it.scene.home("new").await);
+            if !is_stored {
+                part(&it.scene, &it.scene.first, &it.standby);
+            }
+            name_witness(&it.scene.first, &new);
+            sleep(seconds(20)).await;
+            it.assert_witness_is(if is_stored { &new } else { &it.witness }).await;
+            part(&it.scene, &it.standby, if is_stored { &it.witness } else { &new });
+            [&it.scene.first, &it.home].into_iter().for_each(|site| it.estrange(site));
+            it.scene.owner.rescue(None).await.unwrap();
+            it.assert_first_confirms_nothing(&wire).await;
+        });
+    }
+}
+
+#[test]
+fn a_handoffs_target_keeps_the_witness_until_the_standby_has_stored_its_own() {
+    run(async {
+        let it = Three::new().await;
+        let (target, new) = (it.scene.site("target").await, it.scene.home("new").await);
+        name_witness(&target, &new);
+        part(&it.scene, &target, &it.standby);
+        it.scene.owner.hand_off(&target.hint()).await.unwrap();
+        it.scene.say("under the old witness").await;
+        part(&it.scene, &target, &it.witness);
+        sleep(seconds(20)).await;
+        assert!(it.scene.owner.snapshot().await.is_err());
+        it.scene.world.heal();
+        sleep(seconds(20)).await;
+        it.assert_witness_is(&new).await;
+        it.scene.say("under the new one").await;
+    });
+}
+
+#[test]
+fn a_witness_that_has_lost_its_word_with_its_disk_renews_nothing() {
+    run(async {
+        let it = Three::new().await;
+        let (wire, keeper) =
+            (it.scene.wire(None), Keeper::new(&it.scene.world, "keeper", &it.witness));
+        keeper.back_up().await.unwrap();
+        [&it.scene.first, &it.home].into_iter().for_each(|site| it.estrange(site));
+        it.scene.owner.rescue(None).await.unwrap();
+        keeper.restore(&it.witness, &[0]).await;
+        sleep(seconds(30)).await;
+        it.assert_first_confirms_nothing(&wire).await;
+    });
+}
+
+#[test]
+fn the_standbys_operator_rescues_the_groups_that_were_signed_ahead_and_no_others() {
+    run(async {
+        let it = Three::new().await;
+        let (scene, mut groups) = (&it.scene, Vec::new());
+        for _ in 0..3 {
+            let group = scene
+                .owner
+                .client()
+                .found(&scene.first.hint(), "Club", Policy::Full)
+                .await
+                .unwrap();
+            group.set_standby(Some(&it.standby.hint())).await.unwrap();
+            sleep(seconds(2)).await;
+            group.sign_rescue_ahead().await.unwrap();
+            assert!(group.standby().await.unwrap().unwrap().is_signed_ahead);
+            groups.push(group);
+        }
+        // Her next record takes it back.
+        groups[0].set_standing_order(false).await.unwrap();
+        sleep(seconds(2)).await;
+        scene.first.crash_all();
+        let outcomes = it.standby.server(1).rescue(scene.first.key(), false).await.unwrap();
+        assert_eq!(outcomes.len(), 4);
+        for (group, outcome) in outcomes {
+            match groups[1..].iter().find(|it| it.id() == group) {
+                Some(group) => assert_eq!(
+                    group.send_text(group.id().stream(), "x").await.unwrap().header().tenure,
+                    1
+                ),
+                None => assert!(matches!(outcome, Reopening::NeedsOwner { .. })),
+            }
+        }
+    });
+}

@@ -1,0 +1,38 @@
+# Two of three servers decide who may sign
+
+## The problem
+
+Any member's home renewed a lease, and any one was enough for a rescue. So each side of a cut could hear one. On real processes, a home that returned after a rescue renewed the old server's lease, and up to 273 confirmed messages were lost.
+The loss record was also shown to homes before it began, so a rescue that had failed could take effect later ([K926](../bugs/K926-a-failed-rescue-fires-later.md)).
+
+## The design
+
+The authority, the standby and one witness. The authority signs under a lease from either of the others. A rescue needs the stored word of the witness, and a whole lease after it, or the authority's own word. The rules came from a separate model, written by a language model, in which each has a counterexample.
+
+| Question | Chosen | Not taken, by reasoning |
+|---|---|---|
+| Where the witness is stored | In a row for each group, which a handoff carries | One for each pair of servers: a rescue of one group would bar a change of witness for all, for good. In the chain: a change would take the owner. |
+| What a restore does | It drops the rows. A new row has no say until it has heard both others. | A flag "restored": it cannot list the rows that the backup lacks, and an empty disk sets none. |
+| How one message renews all groups | Answers stand until the answerer names their rows as changed, from a journal in its memory | A list of exclusions in each renewal: finished rescues would stay on it for good. |
+| Who asks | Each replica, and through a fellow if it gets no reply | One that shares: the lease would be timed by another process's clock. It costs thrice the messages, to a few servers. |
+| How a witness knows the three from strangers | The row's id is a secret | Verifying chains: it would have to hold them. |
+| A server that names no witness | Takes one home for each group, the owner's first, and passes over one that is silent for 30 s | None: groups of 0.6.0 would lose their lease at the upgrade, and each rescue would need the flag. |
+| A rescue while the old server answers | Its own word, so the rescue takes no 12 s and no witness | Showing it the record first, which cannot be cancelled |
+| A rescue whose call dies | Is cancelled after two minutes | Finishing it: the old server may have served for a day meanwhile. |
+| A rescue signed ahead | The owner's ordinary order, kept by the standby. Her next record ends it. | A provision in the chain: a new kind of weak record for every reader. |
+
+It replaced `reopening.rs`, `lease_end.rs`, `outage.rs`, the vouches' part in leases, and the guessing whether an outage lasts. Only a server's reopening of its own group is still stored and shown before it begins.
+
+## What the search found
+
+`crates/tenure/tests/model` runs the servers' own rows, with one message or commit that may come at any later time. My first draft broke once: a restored standby heard that the authority was dismissing, and only stored that at the next question. In between it could rescue, while its former self's answer freed the authority.
+
+One thing that the first model did not need: its restored server hears the others at one instant. With messages, what it hears may be from before the restore. So a new row has a random name, which the others must echo from a confirmed view.
+
+## What it costs
+
+- A two-server federation now needs `--risk-fork` to rescue from a dead server. It needed the standby's operator before.
+- A standby that dies in the middle of a rescue, after the word, stops the group until it returns or the owner overrides.
+- A handoff's target that reaches neither the standby nor the witness does not serve.
+- `group reopen --server` at a handoff's target no longer waits for the source's lease. It was never fenced in a group with no standby. With one, the source now stops a lease after the standby has heard.
+- Homes hear of a rescue when it serves, and not 12 s before.
