@@ -31,3 +31,9 @@ Both were taken back: a false receipt is worse than the wait. The lease does not
 By the third tester of stores and rescues, a model. Nothing was built.
 
 **It holds for a newcomer with no home,** who has no memory and nobody to trust. It does not show that every newcomer must wait. A home that has asked the standby within the last few seconds, and waited its second in vain, could say so to its own users. That word would be no older than a vouch may be. It would be unsafe for a user who can reach a standby that their home cannot.
+
+## Closed
+
+Since [two of three](../decisions/two-of-three.md), a rescue serves only once the old server cannot sign, with or without a witness. So the first row no longer holds, and both clients ask the standby without waiting for it.
+
+**What it costs.** If the old server lies, or a person has risked a fork, a newcomer whose link names no other honest server gets that server's receipt first, and hears of the rescue a round trip later. A client with `vouches` off still waits.

@@ -143,9 +143,13 @@ impl Group {
             sources
                 .push(drawn.swap_remove(self.client().random().below(drawn.len() as u64) as usize));
         }
+        // No honest authority signs beside a rescue, so a standby's word may come after the answer.
+        let standby = finder.directory.usable().and_then(|it| it.provisions().standby);
+        let standby = standby.filter(|_| self.client().options().vouches);
         for source in sources {
             let question = tokio::spawn(self.clone().question(source.clone(), routing));
             let end = question.map(drop).boxed().shared();
+            let end = Some(end).filter(|_| standby != Some(source.server()));
             finder.sources.begin(source, end, &*self.client().clock());
         }
     }

@@ -24,7 +24,6 @@ mod old_seals;
 mod parted_handoffs;
 mod positions;
 mod purges;
-mod silent_standbys;
 mod slow_phones;
 #[allow(dead_code)]
 mod stage;

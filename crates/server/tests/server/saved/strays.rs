@@ -104,9 +104,11 @@ fn a_newcomer_hears_of_a_rescue_from_a_distant_standby_although_the_old_server_a
             standby.server(0).reopen_group(scene.owner.id(), true).await.unwrap();
             standby
                 .alter(|_, response| response.then(|frame| sleep(ms(200)).map(|()| frame)).boxed());
-            let newcomer = scene.user().group;
-            newcomer.join(&link, &View::default()).await.unwrap();
-            assert_eq!(newcomer.chain().unwrap().current().server, standby.key(), "{has_witness}");
+            // The operator has taken the risk, so the old server signs. Only a strict client waits for the standby.
+            let strict =
+                scene.device(&key_of("strict"), Options { vouches: false, ..<_>::default() }).group;
+            strict.join(&link, &View::default()).await.unwrap();
+            assert_eq!(strict.chain().unwrap().current().server, standby.key(), "{has_witness}");
         });
     }
 }
@@ -209,4 +211,19 @@ fn a_loss_takes_the_name_in_the_last_common_slot_only_if_it_was_purged_alone() {
             device.audit(scene.stream, 1, |_| {}).await.unwrap();
         });
     }
+}
+
+#[test]
+fn a_silent_standby_delays_no_newcomer() {
+    run(async {
+        let mut scene = Scene::new(Policy::Full).await;
+        let standby = scene.site("standby").await;
+        scene.owner.set_standby(Some(&standby.hint())).await.unwrap();
+        scene.link = scene.owner.invite(&[scene.stream], HOUR, None).await.unwrap();
+        standby.each(|node| node.pause());
+        sleep(seconds(20)).await;
+        let began = Instant::now();
+        scene.user().group.join(&scene.link, &View::default()).await.unwrap();
+        assert!(began.elapsed() < ms(800), "K733: the join waited for the standby");
+    });
 }
