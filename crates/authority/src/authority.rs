@@ -44,6 +44,7 @@ pub struct Authority {
     pub(crate) lines: Lines,
     pub(crate) answering: Mutex<Answering>,
     pub(crate) vouches: Vouches,
+    pub(crate) vouch_trees: Mutex<crate::vouch_trees::VouchTrees>,
     /// What this replica has lately asked for by itself.
     pub(crate) own_vouches: Mutex<BTreeMap<Hint, OwnVouch>>,
     /// The witnesses that this replica has asked for a vouch in vain.
@@ -86,6 +87,7 @@ impl Authority {
             proposed,
             under_way: UnderWay::default(),
             vouches: Vouches::default(),
+            vouch_trees: Mutex::default(),
             own_vouches: Mutex::default(),
             silences: Recent::new(SILENCE_KEPT),
             mismatches: Recent::new(SILENCE_KEPT),

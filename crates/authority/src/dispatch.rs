@@ -261,6 +261,9 @@ impl Authority {
             PeerRequest::Time { tenure, attempt } => {
                 handoff::time(&self.tenure(tenure), caller, attempt).await?
             }
+            PeerRequest::Leaves { servers, root, held, from } => {
+                self.send_leaves(servers, (root, held), from).await?
+            }
             PeerRequest::Leases(round) => self.answer_round(caller, round).await?,
             PeerRequest::Inherit { tenure, attempt, row } => {
                 leases::inherit(&self.tenure(tenure), (caller, attempt), row).await?

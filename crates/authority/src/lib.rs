@@ -47,7 +47,9 @@ mod trunks;
 mod under_way;
 #[cfg(test)]
 mod upgrade_tests;
+mod vouch_trees;
 mod vouches;
+mod witnessed;
 mod witnesses;
 
 use access::Cut;
@@ -56,3 +58,4 @@ use local_tenure::{ConfirmedCut, LocalTenure};
 pub use losses::Risk;
 pub use outcomes::Reopening;
 pub use retirement::Retirement;
+pub use vouch_trees::SMALL_LEAVES;

@@ -10,11 +10,12 @@ use std::time::Duration;
 use futures::future::{join_all, select_all};
 use guildhall_flow::CALL_LIMIT;
 use guildhall_host::{Lane, Task};
-use guildhall_machine::{Phase, View};
-use guildhall_protocol::limits::VOUCHED_SERVERS_MAX;
-use guildhall_protocol::{Chain, Frame, Hash, Hint, Request, Signed, Tick, Time, Vouch, VouchTree};
-use guildhall_replica::Shard;
-use guildhall_replica::peer::{PeerFrame, ReplicaRequest, ask_replica};
+use guildhall_protocol::limits::{VOUCHED_GROUPS_MAX, VOUCHED_SERVERS_MAX};
+use guildhall_protocol::{
+    Chain, Frame, Hash, Hint, PublicKey, Request, Signed, Tick, Time, Vouch, VouchTree,
+};
+use guildhall_replica::peer::{PeerFrame, PeerRequest, ReplicaRequest, ask_replica};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -24,16 +25,15 @@ use crate::moment::Moment;
 use crate::peers::Peer;
 use crate::rollback::{hold_if_lost, signed_tick};
 use crate::runs::keep_ticking;
-use crate::witnesses::{has_governed, possible_rivals, predecessor_of, witnesses_of};
+use crate::vouch_trees::PAGE_LEAVES;
+use crate::witnessed::{Chains, Witnessed};
+use crate::witnesses::has_governed;
 
 /// A reader takes a vouch for 10 s, so two in a row can be lost.
 const PERIOD: Duration = Duration::from_secs(3);
 /// The longest wait between two calls to a witness that has never answered. Any member can name one,
 /// but two servers with rival branches must meet within a minute.
 const PAUSE_MAX: Duration = Duration::from_secs(30);
-
-/// The chains of the groups that one server is a witness of.
-type Witnessed = Vec<Arc<Chain>>;
 
 pub async fn poll_witnesses(authority: Arc<Authority>) {
     let log = &authority.replica.shards[0].log;
@@ -64,20 +64,20 @@ async fn lead(authority: Arc<Authority>) {
     let (run, ticking) = (Arc::new(OnceLock::new()), authority.clone());
     let drawn = run.clone();
     let _ticks = Task::spawn(async move { keep_ticking(&ticking, &drawn).await });
-    let mut polls = BTreeMap::<Hint, (watch::Sender<Witnessed>, Task)>::new();
+    let mut polls = BTreeMap::<Hint, (watch::Sender<Chains>, Task)>::new();
+    let witnessed = Arc::new(Mutex::new(Witnessed::default()));
     loop {
-        let began = Instant::now();
-        let views = Vec::from_iter(replica.shards.iter().map(Shard::view));
-        let own = authority.clone();
-        let witnessed = replica.host.threads.read(move || witnessed(&own, &views)).await;
-        polls.retain(|hint, _| witnessed.contains_key(hint));
-        for (hint, chains) in witnessed {
+        let (began, own, witnessed) = (Instant::now(), authority.clone(), witnessed.clone());
+        for (hint, chains) in replica.host.threads.read(move || witnessed.lock().look(&own)).await {
+            if chains.is_empty() {
+                polls.remove(&hint);
+                continue;
+            }
             let (sender, _) = polls.entry(hint).or_insert_with_key(|hint| {
-                let (sender, chains) = watch::channel(Vec::new());
+                let (sender, chains) = watch::channel(Chains::default());
                 (sender, Task::spawn(poll(authority.clone(), hint.clone(), run.clone(), chains)))
             });
-            let lasts = |chains: &Witnessed| Vec::from_iter(chains.iter().map(|it| it.last()));
-            sender.send_if_modified(|old| lasts(&std::mem::replace(old, chains)) != lasts(old));
+            sender.send_replace(chains);
         }
         // Many groups may change their phase at once. Looking takes a quarter of the time at most.
         sleep(3 * began.elapsed()).await;
@@ -86,46 +86,42 @@ async fn lead(authority: Arc<Authority>) {
     }
 }
 
-fn witnessed(authority: &Authority, views: &[Arc<View>]) -> BTreeMap<Hint, Witnessed> {
-    let replica = &authority.replica;
-    let (own, now) = (replica.config.key.public(), replica.shards[0].log.now());
-    let mut witnessed = BTreeMap::<Hint, Witnessed>::new();
-    for group in views.iter().flat_map(|view| view.groups.values()) {
-        let tenure = &group.tenure;
-        // A standby whose disks went back takes its source's word on erased circles, once that shows it.
-        if let Some(source) = tenure.source().filter(|_| tenure.last_cut().is_some()) {
-            witnessed.entry(source.clone()).or_default().push(tenure.chain.clone());
+/// Those of a witness's chains that its polls must look at, as of one of its trees.
+#[derive(Default)]
+struct Open {
+    of: Option<(Chains, Hash)>,
+    chains: Vec<Arc<Chain>>,
+}
+
+impl Open {
+    /// All but the chains that are vouched for and have no rival. Of those, one stands for each server.
+    fn among(&mut self, authority: &Authority, chains: &Chains, tree: &VouchTree) -> &[Arc<Chain>] {
+        if !self.of.as_ref().is_some_and(|it| Arc::ptr_eq(&it.0, chains) && it.1 == tree.root()) {
+            let mut servers = BTreeSet::new();
+            let is_settled = |chain: &Chain| {
+                let known = authority.replica.known(chain.group());
+                tree.has(chain.last())
+                    && known
+                        .is_none_or(|it| it.chain.last() == chain.last() && it.rivals.is_empty())
+                    && authority.stored_loss(chain.group()).is_none()
+            };
+            let open =
+                chains.iter().filter(|it| !is_settled(it) || servers.insert(it.current().server));
+            (self.chains, self.of) = (open.cloned().collect(), Some((chains.clone(), tree.root())));
         }
-        if let Some(stored) = authority.stored_loss(tenure.id.group).filter(|it| it.may_be_filed) {
-            let hints = witnesses_of(group, now).chain(tenure.counterpart());
-            for hint in BTreeSet::from_iter(hints.filter(|hint| hint.server != own)) {
-                witnessed.entry(hint.clone()).or_default().push(stored.chain.clone());
-            }
-        }
-        // Until the promise the homes have had no notice, and could time a copy by these calls.
-        let is_promised = tenure.incoming().is_some_and(|copy| copy.ready.is_some());
-        // The members of a stopped group can be sent on, once a witness shows where it is served.
-        if tenure.governs() || is_promised || matches!(tenure.phase, Phase::Halted(_)) {
-            let former = predecessor_of(group, |server| authority.vouches.hint(server));
-            let known = replica.known(group.id().group);
-            let rivals = possible_rivals(group, known.as_deref());
-            let hints = BTreeSet::from_iter(witnesses_of(group, now).chain(&former).chain(rivals));
-            for hint in hints.into_iter().filter(|hint| hint.server != own) {
-                witnessed.entry(hint.clone()).or_default().push(tenure.chain.clone());
-            }
-        }
+        &self.chains
     }
-    witnessed
 }
 
 async fn poll(
     authority: Arc<Authority>,
     hint: Hint,
     run: Arc<OnceLock<u64>>,
-    mut witnessed: watch::Receiver<Witnessed>,
+    mut witnessed: watch::Receiver<Chains>,
 ) {
     let link = Peer::new(&authority.replica, &hint);
     let (mut pause, mut comparisons, mut has_answered) = (PERIOD, Comparisons::default(), false);
+    let mut open = Open::default();
     if witnessed.changed().await.is_err() {
         return;
     }
@@ -136,12 +132,13 @@ async fn poll(
             .get()
             .filter(|_| has_answered)
             .and_then(|run| signed_tick(&authority.replica, *run));
-        let asked = Instant::now();
-        let Some(tree) = authority.fetch_vouch((&hint, &link), &chains, tick, CALL_LIMIT).await
+        let (asked, held) = (Instant::now(), authority.vouches.tree(&hint.server));
+        let asked_for = open.among(&authority, &chains, &held);
+        let Some(tree) = authority.fetch_vouch((&hint, &link), asked_for, tick, CALL_LIMIT).await
         else {
             // While a real witness has no vouch here, every joiner calls it instead. Any member
             // can name one that never answers.
-            let is_former = chains.iter().any(|chain| has_governed(chain, hint.server));
+            let is_former = asked_for.iter().any(|chain| has_governed(chain, hint.server));
             pause = if has_answered || is_former { PERIOD } else { PAUSE_MAX.min(2 * pause) };
             // A former server listens only briefly after its start, and the call may have hung for longer.
             sleep(if is_former { pause.saturating_sub(asked.elapsed()) } else { pause }).await;
@@ -153,7 +150,7 @@ async fn poll(
             biased;
             _ = next => {}
             never = async {
-                comparisons.make(&authority, &link, (&chains, &tree)).await;
+                comparisons.make(&authority, &link, (open.among(&authority, &chains, &tree), &tree)).await;
                 std::future::pending().await
             } => never,
         }
@@ -178,8 +175,8 @@ impl Authority {
         });
         let own = self.replica.config.key.public();
         let others = BTreeSet::from_iter(servers.filter(|server| *server != own));
-        let servers = [own].into_iter().chain(others).take(VOUCHED_SERVERS_MAX).collect();
-        let request = Request::Vouch { servers, root: held.root(), tick };
+        let servers = Vec::from_iter([own].into_iter().chain(others).take(VOUCHED_SERVERS_MAX));
+        let request = Request::Vouch { servers: servers.clone(), root: held.root(), tick };
         let (moment, asked) = (Moment::now(&self.replica.host), self.replica.shards[0].log.now());
         let answer = timeout(limit, self.call_home(link, Lane::Live, &request)).await;
         let Ok(Some(Frame::Vouch { vouch, leaves, ticks, is_time_in_doubt })) = answer else {
@@ -195,6 +192,13 @@ impl Authority {
         if !is_time_in_doubt {
             self.replica.shards.iter().for_each(|shard| shard.log.hear_witness(vouch.value.time));
         }
+        let leaves = match leaves {
+            None if vouch.value.root != held.root() => {
+                let fetch = self.fetch_leaves(link, servers, (vouch.value.root, &held));
+                Some(timeout(limit, fetch).await.ok()??)
+            }
+            leaves => leaves,
+        };
         let vouch = (hint.clone(), vouch);
         let tree = self.vouches.keep(vouch.clone(), leaves.clone(), moment)?;
         let (replica, shared) = (self.replica.clone(), tree.clone());
@@ -211,6 +215,37 @@ impl Authority {
             join_all(replica.config.peers().map(share)).await;
         });
         Some(tree)
+    }
+
+    /// The leaves under `root`, of which the `held` tree may have most.
+    async fn fetch_leaves(
+        &self,
+        link: &Peer,
+        servers: Vec<PublicKey>,
+        (root, held): (Hash, &VouchTree),
+    ) -> Option<Vec<Hash>> {
+        let mut leaves = Vec::new();
+        while leaves.len() <= VOUCHED_GROUPS_MAX && self.vouches.has_room(leaves.len()) {
+            let from = leaves.len() as u32;
+            let request =
+                PeerRequest::Leaves { servers: servers.clone(), root, held: held.root(), from };
+            let PeerFrame::Leaves { added, removed } =
+                link.ask(&request, Lane::Copy, CALL_LIMIT).await?
+            else {
+                return None;
+            };
+            if let Some(removed) = removed.map(BTreeSet::from_iter) {
+                let kept = held.leaves().iter().filter(|it| !removed.contains(it)).copied();
+                return Some(kept.chain(added).collect::<Vec<_>>())
+                    .filter(|it| it.len() <= VOUCHED_GROUPS_MAX);
+            }
+            let is_last = added.len() < PAGE_LEAVES;
+            leaves.extend(added);
+            if is_last {
+                return Some(leaves);
+            }
+        }
+        None
     }
 
     /// `No` asks for the leaves.

@@ -51,7 +51,7 @@ impl Vouches {
         })
     }
 
-    fn has_room(&self, leaves: usize) -> bool {
+    pub fn has_room(&self, leaves: usize) -> bool {
         let held = self.0.read();
         let all: usize = held.values().map(|(_, tree, ..)| tree.leaves().len()).sum();
         all + leaves <= LEAVES_MAX || leaves * held.len() <= LEAVES_MAX

@@ -34,6 +34,11 @@ impl Replica {
         self.shard(group).view().directory.get(&group).cloned()
     }
 
+    /// The groups of which more may be [known](Self::known) than is filed.
+    pub fn unfiled_groups(&self) -> Vec<GroupId> {
+        self.unfiled.read().groups().collect()
+    }
+
     /// The records after the first `had`, with the authority's card.
     pub fn chain_part(&self, known: &Known, had: u32) -> ChainPart {
         known.part(had, self.config.key.public(), || self.card())

@@ -116,6 +116,8 @@ pub enum PeerRequest {
     LastHeads { tenure: TenureId },
     /// By an authority or a standby, to the other or to a witness: what has changed of all their leases.
     Leases(crate::lease_round::Round),
+    /// By the asker of a vouch that came without its leaves. It has the tree `held`, and the first `from` of `root`.
+    Leaves { servers: Vec<PublicKey>, root: Hash, held: Hash, from: u32 },
     /// By a handoff's source, after each offer: the group's lease, if it has one.
     Inherit { tenure: TenureId, attempt: u64, row: Option<guildhall_machine::HolderRow> },
 }
@@ -265,6 +267,11 @@ pub enum PeerFrame {
     /// The statement of a tail's frame, or of a standby's last cut.
     Relayed(Signed<guildhall_protocol::Statement>),
     Leases(guildhall_tenure::lease::Reply),
+    /// How a vouch's leaves differ from those that the asker holds. With no `removed`, a page of them all.
+    Leaves {
+        added: Vec<Hash>,
+        removed: Option<Vec<Hash>>,
+    },
 }
 
 /// Where an import goes in a copy, and the room that it needs.

@@ -21,6 +21,10 @@ impl Unfiled {
         self.chains.get(&group).map(|(known, _)| known)
     }
 
+    pub fn groups(&self) -> impl Iterator<Item = GroupId> {
+        self.chains.keys().copied()
+    }
+
     /// Keeps `known`. If it `may_yield`, older ones make way until they are within `limit_bytes`.
     /// So whoever fills this costs others a lookup, and keeps none of them out.
     pub fn insert(&mut self, known: Arc<Known>, may_yield: bool, limit_bytes: u64) {

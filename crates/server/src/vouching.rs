@@ -1,21 +1,20 @@
 //! Signs, as a witness, the last record that this server knows of other servers' groups, and
 //! keeps those servers' ticks.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
+use guildhall_authority::SMALL_LEAVES;
 use guildhall_machine::{View, Witnessed};
-use guildhall_protocol::limits::VOUCHED_GROUPS_MAX;
 use guildhall_protocol::{
-    ChainPart, Frame, GroupId, Hash, Problem, PublicKey, Signed, Tagged, Tick, Vouch, VouchTree,
+    ChainPart, Frame, GroupId, Hash, Problem, PublicKey, Signed, Tagged, Tick, Vouch,
 };
 use guildhall_replica::{Answer, Load, Shard};
 
 use crate::Server;
 
 impl Server {
-    /// A vouch for the groups that `servers` govern, with its leaves unless the caller has that `root`.
+    /// A vouch for the groups that `servers` govern, with its leaves if they are few, and the caller lacks that `root`.
     /// Anyone may ask, since the leaves name no group.
     pub(crate) async fn vouch(
         &self,
@@ -35,19 +34,13 @@ impl Server {
         }
         let views = Vec::from_iter(replica.shards.iter().map(Shard::view));
         let ticks = servers.first().map(|caller| self.exchange_ticks(&views, caller, tick));
+        let authority = self.authority.clone();
         let sign = move || {
-            let servers = BTreeSet::from_iter(servers);
-            let filed =
-                views.iter().flat_map(|it| servers.iter().flat_map(|at| it.directory.at(*at)));
-            // A later record may be waiting for room in the log.
-            let known = filed.filter_map(|filed| replica.known(filed.chain.group()));
-            // The server of a disputed one may not have heard, and asks why it has no vouch.
-            let known = known.filter(|known| !known.is_disputed());
-            let leaves = known.map(|known| VouchTree::leaf(known.chain.last()));
-            let tree = VouchTree::new(leaves.take(VOUCHED_GROUPS_MAX).collect());
+            let tree = authority.vouch_tree(&servers);
             let key = &replica.config.key;
             let vouch = key.sign(Vouch { witness: key.public(), time, root: tree.root() });
-            let leaves = (tree.root() != root).then(|| tree.leaves().to_vec());
+            let leaves = (tree.root() != root && tree.leaves().len() <= SMALL_LEAVES)
+                .then(|| tree.leaves().to_vec());
             Frame::Vouch { vouch, leaves, ticks: ticks.unwrap_or_default(), is_time_in_doubt }
         };
         Ok(self.replica.host.threads.read(sign).await)

@@ -95,7 +95,7 @@ pub fn group(request: &PeerRequest) -> Option<GroupId> {
         | PeerRequest::Foretold { tenure, .. }
         | PeerRequest::Inherit { tenure, .. }
         | PeerRequest::Fate { tenure, .. } => Some(tenure.group),
-        PeerRequest::Leases(_) => None,
+        PeerRequest::Leases(_) | PeerRequest::Leaves { .. } => None,
     }
 }
 
