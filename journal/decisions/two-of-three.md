@@ -18,7 +18,7 @@ The authority, the standby and one witness. The authority signs under a lease fr
 | How a witness knows the three from strangers | The row's id is a secret | Verifying chains: it would have to hold them. |
 | A server that names no witness | Takes one home for each group, the owner's first, and passes over one that is silent for 30 s | None: groups of 0.6.0 would lose their lease at the upgrade, and each rescue would need the flag. |
 | A rescue while the old server answers | Its own word, so the rescue takes no 12 s and no witness | Showing it the record first, which cannot be cancelled |
-| A rescue whose call dies | Is cancelled after two minutes | Finishing it: the old server may have served for a day meanwhile. |
+| A rescue whose call dies | Is cancelled after 30 s, and a second more for each 50 groups | Finishing it: the old server may have served for a day meanwhile. Two minutes, which I had first: the simulation found a group stopped that long. |
 | A rescue signed ahead | The owner's ordinary order, kept by the standby. Her next record ends it. | A provision in the chain: a new kind of weak record for every reader. |
 
 It replaced `reopening.rs`, `lease_end.rs`, `outage.rs`, the vouches' part in leases, and the guessing whether an outage lasts. Only a server's reopening of its own group is still stored and shown before it begins.
@@ -28,6 +28,11 @@ It replaced `reopening.rs`, `lease_end.rs`, `outage.rs`, the vouches' part in le
 `crates/tenure/tests/model` runs the servers' own rows, with one message or commit that may come at any later time. My first draft broke once: a restored standby heard that the authority was dismissing, and only stored that at the next question. In between it could rescue, while its former self's answer freed the authority.
 
 One thing that the first model did not need: its restored server hears the others at one instant. With messages, what it hears may be from before the restore. So a new row has a random name, which the others must echo from a confirmed view.
+
+## What the simulation found
+
+- A server that had governed the group, been rescued from, and rescued it back, kept its first row. After a restore it waited for that appointment's standby. A loss now drops a row from before an earlier loss.
+- I also held back tails' frames while there was no lease, by having the feed asked again. That spun. It is gone: a write that was let in under a lease, and commits late, still reaches tails, but gets no receipt.
 
 ## What it costs
 

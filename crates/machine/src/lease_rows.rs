@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use guildhall_protocol::{GroupId, Hash, Hint, LossOrder, Signed, Time};
 use guildhall_tenure::lease::{
-    Holder, HolderInput, LeaseId, Nonce, Question, Standby, StandbyInput, Witness,
+    Attempt, Holder, HolderInput, LeaseId, Nonce, Question, Standby, StandbyInput, Witness,
 };
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -50,8 +50,8 @@ pub struct StandbyRow {
     pub id: LeaseId,
     pub appointment: Hash,
     pub standby: Standby<Hint>,
-    /// When a rescue was last ordered.
-    pub ordered: Time,
+    /// A rescue that is still under way then has lost its call, and is cancelled.
+    pub ends: Time,
 }
 
 /// One change of [`Leases`]. Any may come late, or twice.
@@ -72,6 +72,13 @@ pub enum LeaseStep {
         nonce: Nonce,
     },
     Standby(GroupId, LeaseId, StandbyInput<Hint>),
+    /// Begins a rescue unless one is under way, and gives that so long.
+    Rescue {
+        group: GroupId,
+        id: LeaseId,
+        attempt: Attempt,
+        limit_s: Time,
+    },
     /// The witness's row is made with `nonce` if there is none.
     Witness {
         id: LeaseId,

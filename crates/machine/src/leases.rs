@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use guildhall_protocol::{GroupId, Hash, Hint, Record, Tag, hash};
+use guildhall_protocol::{GroupId, Hash, Hint, Record, Tag, Tagged, hash};
 use guildhall_tenure::lease::{
     Attempt, Holder, HolderInput, LeaseId, Standby, StandbyInput, Witness,
 };
@@ -51,10 +51,18 @@ impl View {
                     |old: &Arc<StandbyRow>| old.id == id || old.standby.attempt().is_some();
                 let is_new = self.directory.get(&group)?.chain.appointment() == Some(appointment)
                     && !self.leases.standbys.get(&group).is_some_and(is_kept);
-                let row = StandbyRow { id, appointment, standby: Standby::new(nonce), ordered: 0 };
+                let row = StandbyRow { id, appointment, standby: Standby::new(nonce), ends: 0 };
                 is_new.then(|| drop(self.leases.standbys.insert(group, Arc::new(row))))
             }
             LeaseStep::Standby(group, id, input) => self.standby_step(group, id, input),
+            LeaseStep::Rescue { group, id, attempt, limit_s } => {
+                let old = self.leases.standbys.get(&group).filter(|it| it.id == id)?;
+                let standby = old.standby.clone().handle(StandbyInput::Begin(attempt));
+                let ends =
+                    standby.attempt().map(|_| old.ends.max(self.time.saturating_add(limit_s)))?;
+                self.leases.standbys.insert(group, Arc::new(StandbyRow { standby, ends, ..**old }));
+                Some(())
+            }
             LeaseStep::Witness { id, nonce, question } => {
                 let rows = &mut self.leases.witnesses;
                 let old = rows.get(&id).cloned();
@@ -118,8 +126,7 @@ impl View {
         input: StandbyInput<Hint>,
     ) -> Option<()> {
         let old = self.leases.standbys.get(&group).filter(|it| it.id == id)?;
-        let ordered = if matches!(input, StandbyInput::Begin(_)) { self.time } else { old.ordered };
-        let new = StandbyRow { standby: old.standby.clone().handle(input), ordered, ..**old };
+        let new = StandbyRow { standby: old.standby.clone().handle(input), ..**old };
         (new != **old).then(|| drop(self.leases.standbys.insert(group, Arc::new(new))))
     }
 
@@ -133,13 +140,16 @@ impl View {
         if let Some(id) = self.leases.standbys.get(&group).map(|it| it.id) {
             self.standby_step(group, id, StandbyInput::Serve);
         }
-        // The loss has dismissed the standby, which another server must store. Not so if the owner has
-        // taken the group from another server or branch, for which that one may never be able to.
+        // The loss has dismissed the standby, which another server must store. Not so if this or an
+        // earlier one has taken the group from another server or branch, for which that one may never be able to.
         let chain = &self.directory.get(&group)?.chain;
-        let Record::Loss(loss) = chain.records().last()? else { return None };
-        let order = loss.value.order.as_ref().map(|it| &it.value);
+        let (Record::Loss(loss), earlier) = chain.records().split_last()? else { return None };
+        let (order, row) =
+            (loss.value.order.as_ref().map(|it| &it.value), self.leases.holders.get(&group)?);
+        let mut since_loss = earlier.iter().rev().take_while(|it| !matches!(it, Record::Loss(_)));
         let is_taken = chain.tenures().iter().nth_back(1)?.server != loss.value.server
-            || order.is_some_and(|it| it.overrules.is_some() || it.settles.is_some());
+            || order.is_some_and(|it| it.overrules.is_some() || it.settles.is_some())
+            || !since_loss.any(|it| it.digest() == row.appointment);
         is_taken.then(|| self.set_holder(group, None))?
     }
 }

@@ -17,8 +17,6 @@ use super::lines::{Table, Way, way_of};
 use super::log;
 use crate::Authority;
 
-/// A rescue whose caller has died is cancelled after this long, so that the group goes on where it is.
-const RESCUE_S_MAX: Time = 120;
 /// Rows that are polled between two pauses for other work.
 const POLLED_AT_ONCE: usize = 256;
 
@@ -121,7 +119,7 @@ pub async fn follow_rows(authority: Arc<Authority>, shard: Shard) {
 }
 
 fn is_overdue(row: &StandbyRow, now: Time) -> bool {
-    now.abs_diff(row.ordered) > RESCUE_S_MAX
+    now > row.ends
 }
 
 impl Authority {

@@ -11,7 +11,7 @@ use futures::future::{join, join_all};
 use futures::{StreamExt, stream};
 use guildhall_flow::{LEASE_END, WAIT_LIMIT};
 use guildhall_machine::LeaseStep;
-use guildhall_protocol::{GroupId, Problem, PublicKey};
+use guildhall_protocol::{GroupId, Problem, PublicKey, Time};
 use guildhall_tenure::lease::{Attempt, Fence, LeaseId, StandbyInput};
 use tokio::time::{Instant, sleep};
 
@@ -23,6 +23,11 @@ use crate::{Authority, Reopening};
 
 /// Between two looks at the words that have come.
 const LOOK_PERIOD: Duration = Duration::from_millis(20);
+
+/// The old server may be stopped meanwhile, so a rescue is cancelled once its call has had time for the
+/// words, a lease and the homes' keys, and for committing all its groups at a slow pace.
+const LIMIT_S: Time = 30;
+const GROUPS_PER_S_MIN: Time = 50;
 
 /// How far one group's rescue has got.
 #[derive(Default)]
@@ -133,11 +138,12 @@ impl Run<'_> {
     async fn begin(&self, rescues: &mut Rescues) {
         let replica = &self.authority.replica;
         let views = join_all(replica.shards.iter().map(log::current)).await;
+        let limit_s = LIMIT_S + rescues.len() as Time / GROUPS_PER_S_MIN;
         let begin = |&group: &GroupId| {
             let view = views[replica.config.log_of(group)].as_ref().ok()?;
             let row = view.leases.standbys.get(&group)?;
-            let input = StandbyInput::Begin(replica.host.random.below(u64::MAX));
-            Some((group, LeaseStep::Standby(group, row.id, input)))
+            let attempt = replica.host.random.below(u64::MAX);
+            Some((group, LeaseStep::Rescue { group, id: row.id, attempt, limit_s }))
         };
         let unbegun = rescues.iter().filter(|(_, it)| it.attempt.is_none());
         let steps = Vec::from_iter(unbegun.filter_map(|(group, _)| begin(group)));

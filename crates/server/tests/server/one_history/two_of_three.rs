@@ -101,9 +101,9 @@ fn a_rescue_whose_call_has_died_is_cancelled() {
         let _ = tokio::time::timeout(seconds(2), it.scene.owner.rescue(None)).await;
         it.standby.crash_all();
         it.standby.start_all().await;
-        sleep(seconds(20)).await;
-        assert!(it.scene.owner.snapshot().await.is_err());
-        sleep(seconds(120)).await;
+        sleep(seconds(12)).await;
+        it.assert_first_confirms_nothing(&it.scene.wire(None)).await;
+        sleep(seconds(25)).await;
         assert_eq!(
             it.scene.owner.send_text(it.scene.stream, "x").await.unwrap().header().tenure,
             0
