@@ -13,7 +13,8 @@ use tokio::sync::{OnceCell, watch};
 use tokio::time::Instant;
 
 use crate::assemblies::Assemblies;
-use crate::leases::{Answering, Lines};
+use crate::lease_journal::Answering;
+use crate::lease_lines::Lines;
 use crate::moment::Moment;
 use crate::openings::Openings;
 use crate::promises::Promises;

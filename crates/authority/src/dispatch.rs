@@ -266,7 +266,7 @@ impl Authority {
             }
             PeerRequest::Leases(round) => self.answer_round(caller, round).await?,
             PeerRequest::Inherit { tenure, attempt, row } => {
-                leases::inherit(&self.tenure(tenure), (caller, attempt), row).await?
+                handoff::inherit(&self.tenure(tenure), (caller, attempt), row).await?
             }
             PeerRequest::Settled { tenure } => handoff::settled(&self.tenure(tenure)).await?,
             PeerRequest::Fate { tenure, attempt } => {

@@ -17,6 +17,8 @@ mod dispatch;
 mod formers;
 mod founding;
 mod handoff;
+mod lease_journal;
+mod lease_lines;
 mod leases;
 mod local_tenure;
 mod losses;
@@ -49,6 +51,7 @@ mod under_way;
 mod upgrade_tests;
 mod vouch_trees;
 mod vouches;
+mod vouching;
 mod witnessed;
 mod witnesses;
 

@@ -5,12 +5,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use guildhall_machine::{Directory, View, diff};
-use guildhall_protocol::limits::{VOUCHED_GROUPS_MAX, VOUCHED_SERVERS_MAX};
+use guildhall_protocol::limits::VOUCHED_GROUPS_MAX;
 use guildhall_protocol::{GroupId, Hash, PublicKey, VouchTree};
 use guildhall_replica::peer::PeerFrame;
-use guildhall_replica::{Answer, Load, Replica, Shard, bad_request};
-
-use crate::Authority;
+use guildhall_replica::{Replica, Shard};
 
 /// In one answer.
 pub const PAGE_LEAVES: usize = 15_000;
@@ -79,18 +77,17 @@ fn beyond(one: &VouchTree, other: &VouchTree) -> Vec<Hash> {
     one.leaves().iter().filter(|it| other.leaves().binary_search(it).is_err()).copied().collect()
 }
 
-impl Authority {
+impl VouchTrees {
     /// The tree over the last record that this server knows of each group which `servers` govern. Blocks.
-    pub fn vouch_tree(&self, servers: &[PublicKey]) -> Arc<VouchTree> {
-        let (replica, servers) = (&self.replica, Servers::from_iter(servers.iter().copied()));
-        let trees = &mut *self.vouch_trees.lock();
+    pub fn tree(&mut self, replica: &Replica, servers: &[PublicKey]) -> Arc<VouchTree> {
+        let servers = Servers::from_iter(servers.iter().copied());
         // A chain that is filed between these two is in one of them.
         let (unfiled, views) =
             (replica.unfiled_groups(), Vec::from_iter(replica.shards.iter().map(Shard::view)));
-        trees.move_to(replica, &views, unfiled);
-        trees.uses += 1;
-        if let Some(kept) = trees.kept.get_mut(&servers).filter(|it| it.is_current) {
-            kept.used = trees.uses;
+        self.move_to(replica, &views, unfiled);
+        self.uses += 1;
+        if let Some(kept) = self.kept.get_mut(&servers).filter(|it| it.is_current) {
+            kept.used = self.uses;
             return kept.trees[0].clone();
         }
         let filed = views.iter().flat_map(|it| servers.iter().flat_map(|at| it.directory.at(*at)));
@@ -102,45 +99,29 @@ impl Authority {
             .map(|known| VouchTree::leaf(known.chain.last()));
         let tree = Arc::new(VouchTree::new(leaves.take(VOUCHED_GROUPS_MAX).collect()));
         if tree.leaves().len() > SMALL_LEAVES {
-            trees.keep(servers, tree.clone());
+            self.keep(servers, tree.clone());
         }
         tree
     }
 
     /// How the tree `root` differs from the `held` one, or else its leaves after the first `from`.
-    pub(crate) async fn send_leaves(
-        self: &Arc<Self>,
-        servers: Vec<PublicKey>,
+    pub fn leaves(
+        &self,
+        servers: &[PublicKey],
         (root, held): (Hash, Hash),
         from: u32,
-    ) -> Answer<PeerFrame> {
-        let (_ticket, authority) =
-            (self.replica.admission.admit(vec![Load::Errands])?, self.clone());
-        if servers.len() > VOUCHED_SERVERS_MAX {
-            return Err(bad_request("too many servers"));
-        }
-        let answer = move || {
-            // Another replica may have signed the vouch.
-            authority.vouch_tree(&servers);
-            let kept =
-                authority.vouch_trees.lock().kept.get(&Servers::from_iter(servers))?.trees.clone();
-            let [tree, held] = [root, held].map(|root| kept.iter().find(|it| it.root() == root));
-            let tree = tree?;
-            let change = held.map(|held| (beyond(tree, held), beyond(held, tree)));
-            Some(match change.filter(|it| it.0.len() + it.1.len() <= PAGE_LEAVES) {
-                Some((added, removed)) => PeerFrame::Leaves { added, removed: Some(removed) },
-                None => {
-                    let added = tree
-                        .leaves()
-                        .iter()
-                        .skip(from as usize)
-                        .take(PAGE_LEAVES)
-                        .copied()
-                        .collect();
-                    PeerFrame::Leaves { added, removed: None }
-                }
-            })
-        };
-        Ok(self.replica.host.threads.read(answer).await.unwrap_or(PeerFrame::No))
+    ) -> Option<PeerFrame> {
+        let kept = &self.kept.get(&Servers::from_iter(servers.iter().copied()))?.trees;
+        let find = |root| kept.iter().find(|it| it.root() == root);
+        let tree = find(root)?;
+        let change = find(held).map(|held| (beyond(tree, held), beyond(held, tree)));
+        Some(match change.filter(|it| it.0.len() + it.1.len() <= PAGE_LEAVES) {
+            Some((added, removed)) => PeerFrame::Leaves { added, removed: Some(removed) },
+            None => {
+                let added =
+                    tree.leaves().iter().skip(from as usize).take(PAGE_LEAVES).copied().collect();
+                PeerFrame::Leaves { added, removed: None }
+            }
+        })
     }
 }

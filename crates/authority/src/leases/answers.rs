@@ -1,15 +1,13 @@
 //! Answers another server's round, as its witness, its standby or its authority.
 
-use std::sync::Arc;
-
 use futures::future::try_join_all;
-use guildhall_machine::{LeaseStep, Leases, View, WITNESSED_MAX, diff};
+use guildhall_machine::{LeaseStep, Leases, View, WITNESSED_MAX};
 use guildhall_protocol::{Hint, Problem, PublicKey};
 use guildhall_replica::lease_round::{Role, Round, Subject};
 use guildhall_replica::peer::PeerFrame;
 use guildhall_replica::{Floor, Load, Shard, bad_request};
 use guildhall_tenure::lease::{
-    Answer, HolderInput, Journal, LeaseId, Question, ROUND_MAX, Reply, StandbyInput,
+    Answer, HolderInput, LeaseId, Question, ROUND_MAX, Reply, StandbyInput,
 };
 
 use super::log;
@@ -17,34 +15,6 @@ use crate::Authority;
 
 /// About what a step takes in a log.
 const STEP_BYTES: usize = 256;
-
-/// Which rows have changed, up to the tables that this replica last answered from.
-pub struct Answering {
-    journal: Journal,
-    seen: Vec<Leases>,
-}
-
-impl Answering {
-    pub fn new(logs: usize, random: u64) -> Self {
-        Self { journal: Journal::new(random), seen: vec![Leases::default(); logs] }
-    }
-
-    fn move_to(&mut self, views: &[Arc<View>]) {
-        for (old, new) in self.seen.iter_mut().zip(views.iter().map(|it| &it.leases)) {
-            let holders =
-                diff(&old.holders, &new.holders).flat_map(|it| it.1.into_iter().chain(it.2));
-            let standbys =
-                diff(&old.standbys, &new.standbys).flat_map(|it| it.1.into_iter().chain(it.2));
-            let witnesses = diff(&old.witnesses, &new.witnesses).map(|it| *it.0);
-            let mut ids = Vec::from_iter(
-                holders.map(|it| it.id).chain(standbys.map(|it| it.id)).chain(witnesses),
-            );
-            ids.dedup();
-            ids.into_iter().for_each(|id| self.journal.note(id.name));
-            *old = new.clone();
-        }
-    }
-}
 
 /// One question of a round.
 struct Asked<'a> {

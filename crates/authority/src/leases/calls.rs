@@ -11,8 +11,8 @@ use guildhall_replica::peer::{PeerFrame, PeerRequest, ReplicaRequest, ask_replic
 use guildhall_tenure::lease::Reply;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
-use super::lines::{Line, Way};
 use crate::Authority;
+use crate::lease_lines::{Line, Way};
 use crate::moment::Moment;
 use crate::peers::Peer;
 
@@ -157,7 +157,7 @@ impl Authority {
     /// Has the rows of `groups` polled again.
     pub(crate) fn mark_stale(
         &self,
-        table: &mut super::lines::Table,
+        table: &mut crate::lease_lines::Table,
         groups: impl IntoIterator<Item = GroupId>,
     ) {
         for group in groups {

@@ -7,13 +7,9 @@
 mod answers;
 mod calls;
 mod choice;
-mod lines;
 pub mod log;
 mod rows;
 mod signing;
 
-pub use self::answers::Answering;
 pub use self::calls::relay;
-pub use self::lines::Lines;
 pub use self::rows::{authority_of, follow_rows};
-pub use self::signing::inherit;

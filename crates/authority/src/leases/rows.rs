@@ -13,9 +13,9 @@ use guildhall_tenure::lease::{LeaseId, Output, Party, Question, StandbyInput};
 use tokio::time::sleep;
 
 use super::calls::{SILENCE_MAX, keep_calling};
-use super::lines::{Table, Way, way_of};
 use super::log;
 use crate::Authority;
+use crate::lease_lines::{Table, Way, way_of};
 
 /// Rows that are polled between two pauses for other work.
 const POLLED_AT_ONCE: usize = 256;

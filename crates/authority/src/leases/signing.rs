@@ -3,15 +3,14 @@
 use std::time::Duration;
 
 use guildhall_machine::{HolderRow, LeaseStep, View};
-use guildhall_protocol::{GroupId, Hint, Problem, PublicKey};
+use guildhall_protocol::{GroupId, Problem};
+use guildhall_replica::Answer;
 use guildhall_replica::lease_round::Role;
-use guildhall_replica::peer::PeerFrame;
-use guildhall_replica::{Answer, Load, bad_request};
 use guildhall_tenure::lease::HolderInput;
 use tokio::time::{Instant, timeout_at};
 
-use super::lines::Table;
 use super::log;
+use crate::lease_lines::Table;
 use crate::{Authority, LocalTenure};
 
 /// How long a request waits for a lease: a few round trips, as after a start.
@@ -98,31 +97,4 @@ impl LocalTenure {
         Ok(log::commit(self.shard(), vec![LeaseStep::Holder(group, row.id, HolderInput::Waive)])
             .await?)
     }
-}
-
-/// As a handoff's target: takes the `row` of the copy's source, so that a rescue stops this server as it would that one.
-pub async fn inherit(
-    local: &LocalTenure,
-    (caller, attempt): (PublicKey, u64),
-    row: Option<HolderRow>,
-) -> Answer<PeerFrame> {
-    let _ticket = local.replica().admission.admit(vec![Load::Errands])?;
-    let view = local.shard().confirmed_view().await?;
-    if !view.groups.get(&local.id).is_some_and(|it| crate::handoff::is_from(it, caller, attempt)) {
-        return Ok(PeerFrame::No);
-    }
-    let is_sound = |row: &HolderRow| {
-        row.holder.terms().witnesses().chain([&row.standby]).all(Hint::within_limits)
-    };
-    if !row.as_ref().is_none_or(is_sound) {
-        return Err(bad_request("a lease names a server with too many addresses"));
-    }
-    // This server's own log decides between its rescue and the handoff.
-    let row = row.filter(|it| it.standby.server != local.replica().config.key.public());
-    log::commit(
-        local.shard(),
-        log::effective(&view, vec![LeaseStep::Inherit(local.id, attempt, row)]),
-    )
-    .await?;
-    Ok(PeerFrame::Yes)
 }
