@@ -61,6 +61,12 @@ fn passes_every_gate_as(path: &str, wrap: impl FnOnce(Command) -> Command) -> Va
 }
 
 #[test]
+fn channels_pass_every_gate() {
+    let report = passes_every_gate("tests/scenarios/channels.toml");
+    assert!(report["joins"]["rush"]["count"].as_u64() > Some(100));
+}
+
+#[test]
 fn smoke_passes_every_gate() {
     let report = passes_every_gate("../../scenarios/smoke.toml");
     let joins = |label: &str| report["joins"][label]["count"].as_u64().unwrap();

@@ -59,6 +59,8 @@ pub struct GroupSeed {
 pub struct StreamSeed {
     group: GroupSeed,
     stream: Stream,
+    /// What a channel's commits cite.
+    wide: Option<Stream>,
 }
 
 impl Seed {
@@ -140,10 +142,12 @@ impl GroupSeed {
         self.cards.lock().push(card);
     }
 
-    /// Starts a stream whose first commit is in `tenure`.
+    /// Starts a stream whose first commit is in `tenure`. A channel needs the group-wide one to be finished.
     pub fn stream(&self, id: StreamId, tenure: u32) -> StreamSeed {
         let stream = Stream::new(self.tenure.space(id), self.tenure.id.group, id, tenure);
-        StreamSeed { group: self.clone(), stream }
+        let is_cited = |it: &&Stream| id.is_channel() && it.tip().is_group_wide();
+        let wide = self.finished.lock().iter().find(is_cited).cloned();
+        StreamSeed { group: self.clone(), stream, wide }
     }
 }
 
@@ -160,7 +164,8 @@ impl StreamSeed {
         let cited = entry.content.cites().map(facts).transpose();
         let cited = cited.map_err(|error| StoreError::Damaged(error.to_string()))?.flatten();
         let hashes = entry.hashes(tenure.id.group, self.tip().stream());
-        let header = self.stream.commit(&tenure.chain, entry, &hashes, time, cited)?;
+        let basis = (&*tenure.chain, self.wide.as_ref());
+        let header = self.stream.commit_under(basis, entry, &hashes, time, cited)?;
         self.flush(FLUSH_BLOCKS)?;
         Ok(header)
     }

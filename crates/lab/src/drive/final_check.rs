@@ -73,7 +73,7 @@ fn ok<T>(joined: Result<T, JoinError>) -> T {
 /// Returns the streams that it could not read.
 async fn check_group(world: Arc<World>, group: GroupNumber) -> Vec<Owned> {
     let (plan, limit) = (world.plan.group(group), duration(world.deadline()));
-    let numbers = (plan.groupwide..plan.circles.end).chain(plan.hidden.clone());
+    let numbers = (plan.groupwide..plan.channels.end).chain(plan.hidden.clone());
     let mut unread = Vec::from_iter(numbers.map(|one| (one, world.plan.stream(one).members[0])));
     let created = world.creators.lock().clone();
     unread.extend(created.into_iter().filter(|one| world.plan.stream(one.0).group == group));

@@ -139,6 +139,9 @@ impl Member {
         let net = HttpNet::new(NetOptions { dial: Some(dial), ..NetOptions::user() });
         let tap = Tap { world: world.clone(), net, seen: seen.clone() };
         let group = open(&world.client(user, style, Arc::new(tap)));
+        for channel in world.plan.followed(user, number) {
+            group.follow(world.stream_id(channel)).expect("it is a channel");
+        }
         let tenure_known = group.chain().map_or(0, |chain| chain.current().number);
         Self { world: world.clone(), user, number, group, seen, tenure_known, left: <_>::default() }
     }

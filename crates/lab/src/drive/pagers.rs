@@ -28,14 +28,14 @@ fn choose(
     let streams = group.streams(spec.streams);
     let length = |stream: &StreamNumber| plan.stream(*stream).history_commits + 1;
     let reads_all = |user, stream: StreamNumber| {
-        let is_in = stream == group.groupwide || crowd.circles_of(user).contains(&stream);
+        let is_in = stream == group.groupwide || group.channels.contains(&stream) || crowd.circles_of(user).contains(&stream);
         plan.stream(stream).members[0] == user || is_in && plan.stream(stream).full_history
     };
     let full = Vec::from_iter(streams.iter().copied().filter(|one| plan.stream(*one).full_history));
     let (user, stream) = if spec.who == Who::Any {
         let stream =
             *if full.is_empty() { &streams } else { &full }.choose_weighted(random, length).ok()?;
-        let members = &plan.stream(stream).members;
+        let members = plan.authors(stream);
         let mut drawn = std::iter::from_fn(|| members.choose(random).copied()).take(DRAWS_MAX);
         let user = drawn.find(|user| wanted.share.has_user(plan, *user)).unwrap_or(members[0]);
         (

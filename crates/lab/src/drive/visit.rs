@@ -54,8 +54,10 @@ impl Member {
         let (world, group) = (self.world.clone(), self.group.clone());
         let mut visit = Visit::begin(self.user, self.number, purpose, scheduled, world.clock.now());
         let groupwide = group.id().stream();
-        let screens =
-            [groupwide].into_iter().chain(circles.first().map(|one| world.stream_id(*one)));
+        let opened = [circles.first().copied(), world.plan.followed(self.user, self.number).pop()];
+        let screens = [groupwide]
+            .into_iter()
+            .chain(opened.into_iter().flatten().map(|one| world.stream_id(one)));
         let screens: Vec<StreamId> = screens.collect();
         let first_screen = world.plan.scenario.clients.first_screen_commits;
         let tail = Some(translate::mode(world.plan.tail_mode(self.user)));

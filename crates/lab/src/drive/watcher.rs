@@ -287,7 +287,8 @@ impl Watcher {
         let wanted = world.plan.scenario.clients.first_screen_commits;
         let has_screen = cursor.is_none() && wanted > 0 && self.screens.contains(&id);
         // A stream that turns up in a resumed session is owed from the reader's admission.
-        let is_unread = cursor.is_none() && !has_screen && !self.cursors.is_empty();
+        let is_unread =
+            cursor.is_none() && !has_screen && !self.cursors.is_empty() && !id.is_channel();
         let start = cursor.unwrap_or(if is_unread { row.joined } else { head.position + 1 });
         let followed = Followed {
             number,

@@ -102,7 +102,7 @@ impl World {
         let mut marks =
             Marks::new(plan.streams.iter().any(|stream| stream.kind == StreamKind::Created));
         for (stream, id) in (0..).zip(&starting.stream_ids) {
-            if plan.stream(stream).kind != StreamKind::Groupwide {
+            if !matches!(plan.stream(stream).kind, StreamKind::Groupwide | StreamKind::Channel) {
                 marks.insert(&plan.content_tag(stream), stream);
                 marks.insert(plan.stream_name(stream).as_bytes(), stream);
                 id.iter().for_each(|id| marks.insert(&id.0, stream));

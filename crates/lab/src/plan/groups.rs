@@ -6,7 +6,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::random::{Weights, round_fairly, zipf_weight};
-use super::{GroupNumber, Plan, Sequence, ServerNumber, StreamNumber, UserNumber, sequence};
+use super::{GroupNumber, Plan, Sequence, ServerNumber, StreamNumber, UserNumber, pair, sequence};
 use crate::scenario::{self, ServerChoice, Streams, Visibility};
 
 /// So few pool members own the hidden circles that churn, which spares owners, finds others.
@@ -22,6 +22,8 @@ pub struct GroupPlan {
     pub groupwide: StreamNumber,
     /// Largest first.
     pub circles: Range<StreamNumber>,
+    /// They follow the circles, and are made at the end of the starting history.
+    pub channels: Range<StreamNumber>,
     /// Largest first. Empty outside run B of a twin scenario.
     pub hidden: Range<StreamNumber>,
     pub online: Vec<UserNumber>,
@@ -33,6 +35,7 @@ pub struct GroupPlan {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StreamKind {
     Groupwide,
+    Channel,
     Circle,
     Hidden,
     /// Made during the run by `circle_create`.
@@ -45,7 +48,7 @@ pub struct StreamPlan {
     pub group: GroupNumber,
     pub kind: StreamKind,
     pub full_history: bool,
-    /// The first members in the order that they joined. The first is the owner.
+    /// The first members in the order that they joined. The first is the owner. A channel lists no other.
     pub members: Vec<UserNumber>,
     /// Messages and state changes in the starting history.
     pub history_commits: u64,
@@ -57,6 +60,7 @@ impl GroupPlan {
         let circles = self.circles.clone();
         match streams {
             Streams::Groupwide => vec![self.groupwide],
+            Streams::Channels => self.channels.clone().collect(),
             Streams::Circles => circles.collect(),
             Streams::Ranks(first, last) => circles.take(last).skip(first - 1).collect(),
             Streams::All => [self.groupwide].into_iter().chain(circles).collect(),
@@ -97,10 +101,14 @@ impl Plan {
             ((size as f64 * twin.hidden_member_share).round() as usize).clamp(1, size - 1)
         });
         let pool = members[1..].choose_multiple(random, pool_size).copied().collect();
-        let in_circles = match spec.circles {
+        let elsewhere = match spec.circles + spec.channels {
             0 => 0,
             _ => (history as f64 * (1.0 - spec.history.groupwide_share)).round() as u64,
         };
+        let in_channels =
+            elsewhere * u64::from(spec.channels) / u64::from(spec.circles + spec.channels).max(1);
+        let (in_circles, channels) =
+            (elsewhere - in_channels, channels(group, spec, members[0], in_channels));
         let circles = circles(random, group, spec, &members, spec.circles, in_circles);
         let groupwide = self.streams.len() as StreamNumber;
         self.streams.push(StreamPlan {
@@ -108,12 +116,40 @@ impl Plan {
             kind: StreamKind::Groupwide,
             full_history: spec.groupwide_visibility == Visibility::Full,
             members,
-            history_commits: history - in_circles,
+            history_commits: history - elsewhere,
         });
         self.streams.extend(circles);
         let circles = groupwide + 1..self.streams.len() as StreamNumber;
-        let hidden = 0..0;
-        self.groups.push(GroupPlan { family, tenures, groupwide, circles, hidden, online, pool });
+        self.streams.extend(channels);
+        let (channels, hidden) = (circles.end..self.streams.len() as StreamNumber, 0..0);
+        self.groups.push(GroupPlan {
+            family,
+            tenures,
+            groupwide,
+            circles,
+            channels,
+            hidden,
+            online,
+            pool,
+        });
+    }
+
+    /// Who can write in a stream from the start.
+    pub fn authors(&self, stream: StreamNumber) -> &[UserNumber] {
+        let plan = self.stream(stream);
+        if plan.kind == StreamKind::Channel { self.members(plan.group) } else { &plan.members }
+    }
+
+    /// The channels that a user follows in a group.
+    pub fn followed(&self, user: UserNumber, group: GroupNumber) -> Vec<StreamNumber> {
+        let (all, wanted) =
+            (&self.group(group).channels, self.scenario.clients.channels_followed as usize);
+        if all.is_empty() {
+            return Vec::new();
+        }
+        let random = &mut sequence(self.seed, "followed", pair(user, group));
+        let drawn = rand::seq::index::sample(random, all.len(), wanted.min(all.len()));
+        drawn.into_iter().map(|index| all.start + index as StreamNumber).collect()
     }
 
     fn draw_tenures(&mut self, random: &mut Sequence, spec: &scenario::Group) -> Vec<ServerNumber> {
@@ -159,6 +195,29 @@ impl Plan {
             self.groups[group as usize].hidden = first..self.streams.len() as StreamNumber;
         }
     }
+}
+
+/// Their policies and histories are spread as those of circles are.
+fn channels(
+    group: GroupNumber,
+    spec: &scenario::Group,
+    owner: UserNumber,
+    history: u64,
+) -> Vec<StreamPlan> {
+    if spec.channels == 0 {
+        return Vec::new();
+    }
+    let activity =
+        (0..spec.channels as usize).map(|index| zipf_weight(index, spec.history.activity_zipf));
+    let full_among = |count: u32| (f64::from(count) * spec.circle_full_history_share) as u32;
+    let channel = |(index, history_commits)| StreamPlan {
+        group,
+        kind: StreamKind::Channel,
+        full_history: full_among(index + 1) > full_among(index),
+        members: vec![owner],
+        history_commits,
+    };
+    (0..).zip(Weights::new(activity).split(history)).map(channel).collect()
 }
 
 fn circles(

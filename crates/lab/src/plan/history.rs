@@ -5,7 +5,7 @@ use std::ops::Range;
 use rand::{Rng, RngCore};
 
 use super::random::{message_size, round_fairly, zipf_index};
-use super::{Plan, Sequence, StreamNumber, UserNumber, derive, sequence};
+use super::{Plan, Sequence, StreamKind, StreamNumber, UserNumber, derive, sequence};
 use crate::scenario::Layout;
 
 /// How many state values each stream has.
@@ -39,7 +39,8 @@ impl Plan {
         let random = &mut sequence(self.seed, "history", stream.into());
         let joins = plan.members.len() as u64 - 1;
         let total = plan.history_commits + joins;
-        let tenures = self.group(plan.group).tenures.len() as u64;
+        let (is_channel, authors) = (plan.kind == StreamKind::Channel, self.authors(stream));
+        let tenures = if is_channel { 1 } else { self.group(plan.group).tenures.len() as u64 };
         let mut steps = Vec::with_capacity((total + tenures) as usize);
         let (mut joined, mut sealed) = (0, 0);
         for index in 0..=total {
@@ -51,7 +52,8 @@ impl Plan {
                 joined += 1;
                 steps.push(Step::Join(plan.members[joined as usize]));
             } else if index < total {
-                let author = plan.members[zipf_index(random, joined as usize + 1, 1.0)];
+                let present = if is_channel { authors.len() } else { joined as usize + 1 };
+                let author = authors[zipf_index(random, present, 1.0)];
                 let sets = random.random_bool(state_share);
                 steps.push(if sets { Step::Set(author) } else { Step::Message(author) });
             }

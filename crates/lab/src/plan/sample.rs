@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::{GroupNumber, Plan, UserNumber};
+use super::{GroupNumber, Plan, StreamKind, UserNumber};
 use crate::record::Mode;
 
 /// About this many deliveries are timed in a run, and as many positions that heads cover.
@@ -30,7 +30,13 @@ impl DeliverySample {
         let readers = |group: GroupNumber| readers[group as usize];
         let commits = plan.commits.iter().map(|commit| {
             let (group, stream) = (commit.arrival.group, plan.stream(commit.author.stream));
-            readers(group) * stream.members.len() as f64 / plan.members(group).len() as f64
+            let (reading, all) = match stream.kind {
+                StreamKind::Channel => {
+                    (scenario.clients.channels_followed as usize, plan.group(group).channels.len())
+                }
+                _ => (stream.members.len(), plan.members(group).len()),
+            };
+            readers(group) * reading.min(all) as f64 / all as f64
         });
         let commits = commits.sum::<f64>();
         let joins = plan.joins.iter().map(|join| readers(join.arrival.group)).sum::<f64>();

@@ -152,7 +152,7 @@ impl Plan {
                 continue;
             }
             let author = |random: &mut Sequence, stream| {
-                let members = &self.stream(stream).members;
+                let members = self.authors(stream);
                 Author {
                     stream,
                     user: members[zipf_index(random, members.len(), spec.author_zipf)],

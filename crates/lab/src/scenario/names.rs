@@ -60,9 +60,11 @@ impl TryFrom<String> for HomeChoice {
 #[serde(try_from = "String")]
 pub enum Streams {
     Groupwide,
+    Channels,
     Circles,
     /// Circles by size rank, from 1, both ends included.
     Ranks(usize, usize),
+    /// The group-wide stream and the circles.
     #[default]
     All,
     Hidden,
@@ -79,6 +81,7 @@ impl TryFrom<String> for Streams {
         };
         match text.as_str() {
             "groupwide" => Some(Self::Groupwide),
+            "channels" => Some(Self::Channels),
             "circles" => Some(Self::Circles),
             "all" => Some(Self::All),
             "hidden" => Some(Self::Hidden),
@@ -87,7 +90,7 @@ impl TryFrom<String> for Streams {
         .ok_or_else(|| {
             expected(
                 &text,
-                "`groupwide`, `circles`, `all`, `hidden` or `circles:A-B` (1 <= A <= B)",
+                "`groupwide`, `channels`, `circles`, `all`, `hidden` or `circles:A-B` (1 <= A <= B)",
             )
         })
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::ops::RangeInclusive;
 
-use guildhall_protocol::limits::{CHAIN_RECORDS_MAX, MESSAGE_BYTES_MAX};
+use guildhall_protocol::limits::{CHAIN_RECORDS_MAX, CHANNELS_MAX, MESSAGE_BYTES_MAX};
 
 use super::*;
 
@@ -69,6 +69,9 @@ impl Place<'_> {
     fn streams(&self, group: &Group, streams: Streams) -> Checked {
         let hidden = self.scenario.twin.as_ref().filter(|twin| twin.group == group.name);
         let exist = match streams {
+            Streams::Channels => {
+                return self.require(group.channels > 0, "streams", "the group has no channels");
+            }
             Streams::Circles => group.circles > 0,
             Streams::Ranks(first, _) => first <= group.circles as usize,
             Streams::Hidden => hidden.is_some_and(|twin| twin.hidden_circles > 0),
@@ -150,7 +153,9 @@ fn top_level(place: &Place) -> Checked {
     place.within("duration_s", scenario.duration_s, 1e-3..=*SECONDS.end())?;
     place.within("drain_s", scenario.drain_s, SECONDS)?;
     place.require(!scenario.groups.is_empty(), "group", "at least one is needed")?;
-    let streams = |group: &Group| u64::from(group.count) * (u64::from(group.circles) + 1);
+    let streams = |group: &Group| {
+        u64::from(group.count) * (u64::from(group.circles) + u64::from(group.channels) + 1)
+    };
     let streams = scenario.groups.iter().map(streams).fold(0, u64::saturating_add);
     place.require(streams <= STREAMS_MAX, "group", format!("over {STREAMS_MAX} streams in all"))?;
     let mut labels = BTreeSet::new();
@@ -225,6 +230,7 @@ fn group(place: &Place, group: &Group) -> Checked {
     }
     let handoffs_max = if federation.servers > 1 { CHAIN_RECORDS_MAX as u32 - 1 } else { 0 };
     place.within("prior_handoffs", group.prior_handoffs, 0..=handoffs_max)?;
+    place.within("channels", group.channels, 0..=CHANNELS_MAX as u32)?;
     place.require(group.circles == 0 || group.circle_size.is_some(), "circle_size", "missing")?;
     if let Some(size) = group.circle_size {
         place.within("circle_size.max", size.max, size.min.max(1)..=u32::MAX)?;
@@ -333,7 +339,11 @@ fn churn(place: &Place, block: &Churn) -> Checked {
             Streams::All => Streams::Circles,
             streams => streams,
         };
-        place.require(streams != Streams::Groupwide, "streams", "this kind acts on circles")?;
+        place.require(
+            !matches!(streams, Streams::Groupwide | Streams::Channels),
+            "streams",
+            "this kind acts on circles",
+        )?;
         place.streams(place.family(&block.group)?, streams)?;
     }
     let removes = matches!(block.kind, ChurnKind::Leave | ChurnKind::Kick | ChurnKind::Ban);

@@ -74,6 +74,9 @@ pub struct Clients {
     pub ask_hints: bool,
     /// Without it, all follow every commit.
     pub tails: Option<Tails>,
+    /// How many of its group's channels each client follows.
+    #[serde(default)]
+    pub channels_followed: u32,
 }
 
 /// The shares of clients by what their tails follow.
@@ -117,6 +120,8 @@ pub struct Group {
     #[serde(default)]
     pub prior_handoffs: u32,
     pub standby: Option<ServerChoice>,
+    #[serde(default)]
+    pub channels: u32,
     #[serde(default)]
     pub circles: u32,
     pub circle_size: Option<CircleSize>,

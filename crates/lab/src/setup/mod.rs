@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::cluster::{hint, server_name};
 use crate::keys::Keys;
 use crate::network::Addresses;
-use crate::plan::{GroupNumber, Plan, ServerNumber, StreamNumber, derive};
+use crate::plan::{GroupNumber, Plan, ServerNumber, StreamKind, StreamNumber, derive};
 use crate::record::StartingStream;
 
 const DAY_S: Time = 86_400;
@@ -130,7 +130,7 @@ impl Setup<'_> {
             group.tenures.last().is_some_and(|server| !self.addresses.is_here(*server))
         });
         let outlines = elsewhere.flat_map(|(group, chain)| {
-            let numbers = (group.groupwide..group.circles.end).into_par_iter();
+            let numbers = (group.groupwide..group.channels.end).into_par_iter();
             numbers.map(|stream| (stream, stream::outline(self, chain.group(), stream)))
         });
         seeded.push(outlines.collect());
@@ -142,6 +142,13 @@ impl Setup<'_> {
             let index = stream as usize;
             starting.stream_ids[index] = Some(id);
             (starting.heads[index], starting.streams[index]) = (head, account);
+        }
+        for group in &plan.groups {
+            let cited = starting.streams[group.groupwide as usize].length - 1;
+            group
+                .channels
+                .clone()
+                .for_each(|it| starting.streams[it as usize].citations = vec![(0, cited)]);
         }
         Ok(starting)
     }
@@ -173,7 +180,7 @@ impl Setup<'_> {
                 let group = seed.group(chain.clone(), keys.tenure(group, tenure));
                 homes.for_each(|home| group.keep_card(cards[home].clone()));
                 let numbers =
-                    (planned.groupwide..planned.circles.end).chain(planned.hidden.clone());
+                    (planned.groupwide..planned.channels.end).chain(planned.hidden.clone());
                 streams.extend(numbers.map(|stream| (chain.group(), group.clone(), stream)));
             }
         }
@@ -181,8 +188,14 @@ impl Setup<'_> {
             let seeded = stream::write(self, (id, &group), stream);
             Ok((stream, seeded.with_context(|| format!("stream {stream}"))?))
         };
-        let seeded =
-            streams.into_par_iter().with_max_len(1).map(write).collect::<anyhow::Result<_>>()?;
+        // A channel cites the whole of its group-wide stream.
+        let (channels, others) =
+            streams.into_iter().partition(|it| plan.stream(it.2).kind == StreamKind::Channel);
+        let write_all = |streams: Vec<_>| {
+            streams.into_par_iter().with_max_len(1).map(write).collect::<anyhow::Result<Vec<_>>>()
+        };
+        let mut seeded = write_all(others)?;
+        seeded.extend(write_all(channels)?);
         seed.finish()?;
         Ok(seeded)
     }

@@ -1,9 +1,12 @@
 //! Writes one stream's starting history through the product's fold.
 
+use std::ops::Range;
+
 use anyhow::Context;
 use guildhall_protocol::limits::PURGE_RANGES_MAX;
 use guildhall_protocol::{
-    Content, Entry, GroupId, Head, InviteTerms, Profile, SecretKey, Setting, StreamId, Time,
+    ChannelChange, Content, Entry, GroupId, Head, InviteTerms, Profile, SecretKey, Setting,
+    StreamId, Time,
 };
 use guildhall_server::seed::{GroupSeed, StreamSeed};
 use rand::Rng;
@@ -38,6 +41,22 @@ struct Folder<'a> {
     messages: Vec<(u64, u16)>,
 }
 
+/// The group-wide entry that creates a channel.
+fn listing(setup: &Setup, group: GroupId, channel: StreamNumber) -> Entry {
+    let (plan, salt) =
+        (setup.plan.stream(channel), sequence(setup.plan.seed, "listing", channel.into()).random());
+    let (name, history) = (setup.plan.stream_name(channel), translate::policy(plan.full_history));
+    let (owner, create) =
+        (setup.keys.user(plan.members[0]), ChannelChange::Create { name, history });
+    Entry::sign(owner, group, group.stream(), salt, setup.epoch, create.into())
+}
+
+/// The channels that a stream lists at its end.
+fn listed(setup: &Setup, stream: StreamNumber) -> Range<StreamNumber> {
+    let group = setup.plan.group(setup.plan.stream(stream).group);
+    if stream == group.groupwide { group.channels.clone() } else { 0..0 }
+}
+
 /// A stream's signer and its first entries.
 fn begin<'a>(
     setup: &'a Setup,
@@ -48,6 +67,14 @@ fn begin<'a>(
     let mut signer = Signer { setup, stream, group, id: group.stream(), steps };
     let mut random = sequence(setup.plan.seed, "prelude", stream.into());
     let (owner, began) = (setup.keys.user(plan.members[0]), signer.time(0));
+    if plan.kind == StreamKind::Channel {
+        signer.id = listing(setup, group, stream).channel(group).expect("it creates one");
+        let authority = setup.keys.tenure(plan.group, signer.first_tenure());
+        let begin = Content::BeginChannel(translate::policy(plan.full_history));
+        let entries = [(&authority, begin), (owner, Content::Set(Setting::KeysOpen(true)))];
+        let entries = entries.map(|(key, content)| signer.sign(&mut random, key, began, content));
+        return (signer, random, entries.into());
+    }
     let (name, history) = (setup.plan.stream_name(stream), translate::policy(plan.full_history));
     let create = Content::Create { name, history, profile: signer.profile(plan.members[0]) };
     if plan.kind != StreamKind::Groupwide {
@@ -76,7 +103,7 @@ pub(super) fn outline(setup: &Setup, group: GroupId, stream: StreamNumber) -> Se
     let mut account = StartingStream::default();
     messages.iter().for_each(|position| account.messages.insert(*position));
     let purges = signer.expire(&mut random, &messages, &mut account).len();
-    account.length = (first.len() + steps.len() + purges) as u64;
+    account.length = (first.len() + steps.len() + purges + listed(setup, stream).len()) as u64;
     Seeded { id: signer.id, head: None, account }
 }
 
@@ -87,7 +114,7 @@ pub(super) fn write(
 ) -> anyhow::Result<Seeded> {
     let steps = setup.plan.history(stream);
     let (signer, mut random, first) = begin(setup, (group.0, stream), &steps);
-    let mut folder = Folder::new(setup, group.1.stream(signer.id, 0));
+    let mut folder = Folder::new(setup, group.1.stream(signer.id, signer.first_tenure()));
     first.into_iter().try_for_each(|entry| folder.commit(entry, signer.time(0)))?;
     let mut signed = signer.chunk(0);
     for start in (0..steps.len()).step_by(CHUNK_STEPS) {
@@ -96,11 +123,26 @@ pub(super) fn write(
         signed = folded.map(|()| next)?;
     }
     folder.expire(&signer, &mut random)?;
+    for channel in listed(setup, stream) {
+        folder.commit(listing(setup, group.0, channel), setup.epoch)?;
+    }
     folder.finish(signer.id)
 }
 
 impl Signer<'_> {
+    fn is_channel(&self) -> bool {
+        self.setup.plan.stream(self.stream).kind == StreamKind::Channel
+    }
+
+    fn first_tenure(&self) -> u32 {
+        let group = self.setup.plan.group(self.setup.plan.stream(self.stream).group);
+        if self.is_channel() { group.tenures.len() as u32 - 1 } else { 0 }
+    }
+
     fn time(&self, step: usize) -> Time {
+        if self.is_channel() {
+            return self.setup.epoch;
+        }
         let elapsed = u64::from(HISTORY_S) * step as u64 / self.steps.len().max(1) as u64;
         self.setup.epoch - HISTORY_S + elapsed as Time
     }
