@@ -236,6 +236,10 @@ fn contents(group: &Authority) -> Vec<Content> {
         Content::Standby(None),
         Content::Missing { ranges: vec![1..2, 5..9] },
         Content::Upgrade,
+        ChannelChange::Create { name: "news".into(), history: Policy::Full }.into(),
+        ChannelChange::Rename { channel: StreamId([7; 32]), name: "olds".into() }.into(),
+        ChannelChange::Archive { channel: StreamId([7; 32]), is_archived: true }.into(),
+        Content::BeginChannel(Policy::SinceJoin),
         Content::Offer { user },
         Content::Accept,
         Content::Decline,
@@ -294,6 +298,16 @@ pub fn all() -> Value {
         valid("Invite", states.iter().flat_map(|state| state.invites.iter().map(|row| *row.1))),
         valid("Invite", [(true, None), (false, Some(600))].map(gated)),
         valid("Slot", slots),
+        valid(
+            "Slot",
+            [Slot::Withheld {
+                time: 5,
+                author: Hash([1; 32]),
+                entry: Hash([2; 32]),
+                changes: vec![RootChange::Citation(9)],
+                purge: 3,
+            }],
+        ),
         valid("Verdict", by_rules.map(Verdict::Refused)),
         valid(
             "Verdict",
@@ -322,6 +336,11 @@ pub fn all() -> Value {
         |name, keys| invalid::<Settings>("Settings", name, &format!("0000000000 {keys} 00"));
     let joined = group.statement(None, vec![], vec![Verdict::Joined; 259]);
     let invalid = [
+        invalid::<Slot>(
+            "Slot",
+            "no changes where some are due",
+            &format!("03 {}", "00".repeat(4 + 64 + 1 + 8)),
+        ),
         content("no bytes", ""),
         content("a trailing byte", "04 00"),
         content("an unknown variant", "7f"),
