@@ -26,7 +26,7 @@ test("a member opens, writes in and stops following channels, and a moderator ma
   await sees(page, "#channels .quiet", "news");
 
   await cluster.owner("role", "League", "Wren", "moderator");
-  await press(page, "New channel");
+  await page.getByRole("button", { name: "New channel" }).click();
   await page.getByLabel("Name", { exact: true }).fill("help");
   await press(page, "Create");
   await sees(page, "#title", "help");
