@@ -60,3 +60,10 @@ None of these needs a break. None is built.
 | Edits, reactions, attachments, imported authors and dates | Tags in a message's annex. An old reader shows the plain text. |
 | Direct messages | Circles with a mark in their id, as channels have. |
 | Search | A new request, answered with slots and proofs of inclusion. |
+
+## What was found, and what is not measured
+
+- In 300 simulated runs with channels, one let a removed reader's tail go on in channels. A lying authority had garbled the grants on the trunk, and the home relied on those alone. A tail now also ends its channels when it passes its reader's removal on. 200 runs after that broke no rule.
+- A join that follows one channel has the same requests and bytes with 1,000 channels as with one. A test holds that.
+- `scenarios/channels.toml` has run only in miniature, on an unoptimized build, where every gate held. Its budgets are unmeasured.
+- A handoff's target folds the group-wide stream and all channels on one core, since a channel needs the state that it cites. Circles are still spread over the replicas.
