@@ -28,7 +28,9 @@ fn choose(
     let streams = group.streams(spec.streams);
     let length = |stream: &StreamNumber| plan.stream(*stream).history_commits + 1;
     let reads_all = |user, stream: StreamNumber| {
-        let is_in = stream == group.groupwide || group.channels.contains(&stream) || crowd.circles_of(user).contains(&stream);
+        let is_in = stream == group.groupwide
+            || group.channels.contains(&stream)
+            || crowd.circles_of(user).contains(&stream);
         plan.stream(stream).members[0] == user || is_in && plan.stream(stream).full_history
     };
     let full = Vec::from_iter(streams.iter().copied().filter(|one| plan.stream(*one).full_history));

@@ -105,3 +105,19 @@ fn a_backup_has_the_channels() {
         assert_eq!(read_texts(&bob, channel).await, ["kept", "after"]);
     });
 }
+
+#[test]
+fn lost_writes_are_repeated_in_a_channel_that_is_not_followed() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (channel, bob) = (scene.channel(Policy::Full).await, scene.member().await);
+        let regret = bob.group.send_text(channel, "regret").await.unwrap().position();
+        let meanwhile = async {
+            bob.group.retract(channel, regret).await.unwrap();
+            bob.group.send_text(channel, "lost").await.unwrap();
+        };
+        scene.losing(meanwhile).await;
+        crate::saved::repeats::repeat_all(&bob.group).await.unwrap();
+        assert_eq!(read_texts(&bob, channel).await, ["lost"]);
+    });
+}

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use guildhall_client::Error;
+use guildhall_protocol::limits::RECENT_S;
 use guildhall_protocol::{Content, Policy, Refusal, Role, Rule, Setting};
 
 use super::{read_texts, refusal_of};
@@ -110,5 +111,46 @@ fn a_channels_name_can_be_purged() {
         scene.hand_off("second").await;
         scene.post(channel, "still here").await;
         scene.owner.audit(channel, 1, |_| {}).await.unwrap();
+    });
+}
+
+#[test]
+fn a_moderator_has_one_allowance_of_old_purges_for_all_channels() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let channels = [scene.channel(Policy::Full).await, scene.channel(Policy::Full).await];
+        let moe = scene.member().await;
+        scene.owner.set_role(scene.stream, moe.id, Role::Moderator).await.unwrap();
+        for channel in channels {
+            scene.repeat(channel, "old", 600).await;
+        }
+        scene.first.stop_all().await;
+        scene.first.each(|node| node.set_clock_offset((RECENT_S + 60).into()));
+        scene.first.start_all().await;
+        sleep(crate::stage::LEAP_WAIT).await;
+        scene.first.server(0).confirm_time(scene.wire(None).now() + RECENT_S + 60).await.unwrap();
+        let purge =
+            async |channel, end| moe.group.purge(channel, Vec::from_iter(Some(1..end))).await.err();
+        assert_eq!(purge(channels[0], 601).await, None);
+        assert_eq!(purge(channels[1], 601).await, Some(Refusal::Guarded.into()));
+        assert_eq!(purge(channels[1], 401).await, None);
+    });
+}
+
+#[test]
+fn a_channel_has_a_retention_of_its_own() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let [brief, lasting] =
+            [scene.channel(Policy::Full).await, scene.channel(Policy::Full).await];
+        scene.owner.set(brief, Setting::RetentionS(Some(5))).await.unwrap();
+        scene.post(brief, "expired").await;
+        scene.post(lasting, "kept").await;
+        sleep(seconds(400)).await;
+        let bob = scene.member().await;
+        assert_eq!(
+            [read_texts(&bob, brief).await, read_texts(&bob, lasting).await],
+            [vec![], vec!["kept"]]
+        );
     });
 }
