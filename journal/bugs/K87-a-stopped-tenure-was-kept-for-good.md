@@ -110,3 +110,10 @@ With each answer, the successor now lists the slots in the purged ranges that it
 One answer searches 131,072 purged slots of a stream, and a name takes up to three of the copy's 2,048 ranges.
 
 **Test.** `a_stopped_copy_erases_a_name_that_its_successor_purges` in `saved/strays.rs`, the former expected failure. It now also restores the copy, reopens it and hands it on.
+
+## A stream's own name and topic
+
+**Fixed.** The fold does let a range of one position take those, so it needed no new format. The copy strips its settings, whose hash stays the same, and a reopening lists the slot. The group then has no topic until one is set.
+The former expected failure is now `a_stopped_copy_erases_its_present_topic_...`, which also goes on from the copy.
+
+A channel's name that is in use at the copy's end still stays, as do texts beyond 2,048 ranges.

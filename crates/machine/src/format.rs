@@ -81,6 +81,9 @@ pub(crate) enum Rule {
     /// A reopening takes any released copy, and passes over an unfinished one, which it erases. It
     /// leaves a standby its copy.
     AnyWholeCopy,
+    /// A loss lists each name that a copy lacks by itself, and takes no other. A stopped copy can so
+    /// lose a stream's own name or topic.
+    NamesGoSingly,
     /// A promised copy that a loss has passed over is shelved.
     PromisesAreShelved,
     /// Only an entry that is committed brings a home's addresses.
@@ -113,7 +116,7 @@ impl Rule {
             TiedInvites | StrangersApart | SlowReturns | JoinsOutdateLeaves => 5,
             SealsSignedAhead => 5,
             AnyWholeCopy => 5,
-            PromisesAreShelved => 6,
+            NamesGoSingly | PromisesAreShelved => 6,
             LostVaults | OnlyHoldsSettleTicks | RollbacksMarkVaults => 5,
             ContactsWithCommits | FormersAreKept => 5,
             Disputes => 5,

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use guildhall_protocol::limits::MISSING_RANGES_MAX;
 use guildhall_protocol::{Chain, Content, Positions, Slot, StreamId, decode, index_of};
 
+use crate::format::{Rule, Rules};
 use crate::history::{Stream, merged};
 use crate::{Foretold, Group, Outcome, Phase, TenureId, View};
 
@@ -29,10 +30,10 @@ impl Stream {
         state.has_text_at(slot) && state.names.awaited.keys().all(|(_, it)| *it != slot)
     }
 
-    /// Whether a loss could list that as missing. No purge takes the stream's own while it is in use.
-    fn may_owe_name(&self, slot: u64) -> bool {
+    /// Whether a loss could list that as missing. A channel's stays while it is in use.
+    fn may_owe_name(&self, slot: u64, rules: Rules) -> bool {
         self.holds_name_at(slot)
-            && !self.state().settings.is_named_at(slot)
+            && (rules.has(Rule::NamesGoSingly) || !self.state().settings.is_named_at(slot))
             && !self.state().channels.is_named_at(slot)
             && self.owed.first_unexpected(slot, self.size()) > slot
             && self.room_to_owe(0) > 1
@@ -46,11 +47,22 @@ impl Stream {
     }
 
     /// The positions in `found`, and those that await a purge. More may since the search was made.
-    pub(crate) fn with_owed(&self, found: &[Positions], chain: &Chain) -> Option<Vec<Positions>> {
+    pub(crate) fn with_owed(
+        &self,
+        found: &[Positions],
+        chain: &Chain,
+        rules: Rules,
+    ) -> Option<Vec<Positions>> {
+        let state = self.state();
+        // These go only by a range of their own.
+        let has_name = |slot| match rules.has(Rule::NamesGoSingly) {
+            true => state.has_text_at(slot),
+            false => state.uses_text_at(slot),
+        };
         let found = Vec::from_iter(found.iter().map(|it| index_of(it.start)..index_of(it.end)));
         let singles = found.iter().filter(|it| it.start + 1 == it.end).map(|it| it.start);
-        let stripped = self.state().names.awaited.keys().map(|(_, slot)| *slot);
-        let names = singles.chain(stripped).filter(|slot| self.state().uses_text_at(*slot));
+        let stripped = state.names.awaited.keys().map(|(_, slot)| *slot);
+        let names = singles.chain(stripped).filter(|slot| has_name(*slot));
         let names = BTreeSet::from_iter(names);
         let edges = BTreeSet::from_iter(names.iter().flat_map(|&slot| [slot, slot + 1]));
         let all = found.iter().cloned().chain(self.owed.beyond(0));
@@ -58,44 +70,15 @@ impl Stream {
         let mut ranges = merged(whole.clone(), &edges);
         // One slot that is left over beside a name would lose a text that nobody has purged.
         ranges.retain(|it| {
-            let takes_text = it.start + 1 == it.end && self.state().uses_text_at(it.start);
-            !takes_text || names.contains(&it.start) || whole.contains(it)
+            let takes_text = it.start + 1 == it.end && has_name(it.start);
+            !takes_text
+                || names.contains(&it.start)
+                || whole.contains(it) && state.uses_text_at(it.start)
         });
-        let ranges = self.sparing_former_names(ranges);
         let numbering = self.numbering(chain)?;
         let placed =
             |it: Positions| numbering.position(it.start)..numbering.position(it.end - 1) + 1;
         Some(ranges.into_iter().flat_map(|range| numbering.survivors(placed(range))).collect())
-    }
-
-    /// `ranges` without the former names and topics that nobody has stripped, for as many as one commit can
-    /// leave out. A range may stand for an expiry, which takes none, and a `Missing` would take them all.
-    fn sparing_former_names(&self, ranges: Vec<Positions>) -> Vec<Positions> {
-        let state = self.state();
-        let stripped = BTreeSet::from_iter(state.names.awaited.keys().map(|(_, slot)| *slot));
-        let mut room =
-            MISSING_RANGES_MAX.saturating_sub(ranges.len() + state.settings.losses.len());
-        // One slot that is left over would lose a text in use.
-        let is_needed = |it: &Positions| match it.end - it.start {
-            0 => false,
-            1 => !state.uses_text_at(it.start) || stripped.contains(&it.start),
-            _ => true,
-        };
-        let mut spared = Vec::new();
-        for range in ranges {
-            let mut start = range.start;
-            let former = state.names.former.range(range.clone()).map(|(slot, ())| *slot);
-            for slot in former.filter(|slot| !stripped.contains(slot)) {
-                if is_needed(&(start..slot)) {
-                    let Some(left) = room.checked_sub(1) else { break };
-                    room = left;
-                    spared.push(start..slot);
-                }
-                start = slot + 1;
-            }
-            spared.extend(Some(start..range.end).filter(|rest| *rest == range || is_needed(rest)));
-        }
-        spared
     }
 }
 
@@ -145,9 +128,12 @@ impl View {
         id: TenureId,
         slots: &[(StreamId, u64)],
     ) -> Option<Outcome> {
+        let rules = self.rules();
         let copy = self.group_mut(id).filter(|it| matches!(it.tenure.phase, Phase::Halted(_)))?;
         for (stream, slot) in slots {
-            if let Some(stream) = copy.streams.get_mut(stream).filter(|it| it.may_owe_name(*slot)) {
+            if let Some(stream) =
+                copy.streams.get_mut(stream).filter(|it| it.may_owe_name(*slot, rules))
+            {
                 Arc::make_mut(stream).strip_ahead(*slot);
             }
         }

@@ -199,7 +199,7 @@ impl View {
         let mut missing = missing;
         for (id, stream) in group.streams.iter().filter(|(_, stream)| !stream.is_settled()) {
             let ranges = missing.entry(*id).or_default();
-            *ranges = stream.with_owed(ranges, &group.tenure.chain)?;
+            *ranges = stream.with_owed(ranges, &group.tenure.chain, self.rules())?;
         }
         for id in missing.keys() {
             group.streams.get_mut(id).into_iter().for_each(|it| Arc::make_mut(it).cease_to_owe());

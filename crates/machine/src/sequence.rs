@@ -423,7 +423,10 @@ impl Sequencer<'_> {
         cited: Option<Facts>,
     ) -> Result<Header, Refusal> {
         let held = self.group.streams.get(&stream).ok_or(Refusal::NoAccess)?;
-        let draft = held.draft(&self.group.tenure.key, self.salt, self.time, content);
+        let mut draft = held.draft(&self.group.tenure.key, self.salt, self.time, content);
+        if matches!(draft.content, Content::Missing { .. }) && self.rules.has(Rule::NamesGoSingly) {
+            draft.version = guildhall_protocol::FORMAT_4;
+        }
         self.sign_and_commit(stream, draft, cited)
     }
 

@@ -99,6 +99,7 @@ impl State {
         let fits = match entry.content {
             Content::Create { .. } | Content::BeginChannel(_) => true,
             Content::Loss { .. } => entry.version == self.settings.format.max(crate::FORMAT_3),
+            Content::Missing { .. } if entry.version == crate::FORMAT_4 => true,
             Content::Upgrade => entry.version == self.settings.format + 1,
             _ if entry.content.is_by_authority() => entry.version == self.settings.format,
             _ => self.settings.takes(entry.version),

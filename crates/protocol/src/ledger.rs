@@ -148,6 +148,9 @@ impl Ledger {
     pub fn strip_ahead(&mut self, slot: u64, purge: u64) {
         let state = &mut self.state;
         state.names.awaited.insert((purge, slot), ());
+        if state.settings.is_named_at(slot) {
+            std::sync::Arc::make_mut(&mut state.settings).strip_at(slot);
+        }
         for user in state.names.users_in(slot..slot + 1) {
             state.roster.update(user, |row| *row = row.stripped().unwrap_or_else(|| row.clone()));
         }

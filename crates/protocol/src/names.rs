@@ -117,7 +117,9 @@ impl State {
                 self.release(single);
             }
         }
-        for range in content.purged().iter() {
+        // Its longer ranges may stand for an expiry.
+        let spares = matches!(content, Content::Missing { .. }) && entry.version >= crate::FORMAT_4;
+        for range in content.purged().iter().filter(|it| !spares || it.start + 1 == it.end) {
             while let Some(&slot) = self.names.former.range(range.clone()).next().map(|it| it.0) {
                 self.names.former.remove(&slot);
                 self.names.stripped.insert(slot, position);

@@ -191,6 +191,14 @@ impl Settings {
         self.namings.iter().flatten().any(|it| it.position == position)
     }
 
+    /// Takes out what was set at `position`. Their hash stays the same.
+    pub(crate) fn strip_at(&mut self, position: u64) {
+        for (text, naming) in self.texts_mut() {
+            let set_there = naming.as_mut().filter(|it| it.position == position);
+            set_there.into_iter().for_each(|it| it.cover.strip(text));
+        }
+    }
+
     /// These settings after a purge, if it takes their name or their topic.
     pub(crate) fn purged_by(&self, purge: &Content) -> Option<Self> {
         let singles = purge.singles();

@@ -39,7 +39,7 @@ impl Search {
     ) -> Result<Vec<Positions>, ReadError> {
         let mut texts = Vec::new();
         for &block in &self.suspects {
-            let text = |at| (numbering.position(at), reader.stream.state().uses_text_at(at));
+            let text = |at| (numbering.position(at), reader.stream.state().has_text_at(at));
             texts.extend(reader.missing_in(block)?.into_iter().map(text));
         }
         Ok(ranges(&texts, MISSING_RANGES_MAX))
@@ -61,8 +61,8 @@ impl Reader<'_> {
     }
 }
 
-/// At most `most` ranges that hold the ascending `texts`, and as little else as they can. A text that is
-/// in use gets a range of its own, since it goes only so.
+/// At most `most` ranges that hold the ascending `texts`, and as little else as they can. A name or
+/// a topic gets a range of its own, since it goes only so.
 fn ranges(texts: &[(u64, bool)], most: usize) -> Vec<Positions> {
     let gap = |pair: &[(u64, bool)]| {
         let [(one, is_used), (next, is_next_used)] = [pair[0], pair[1]];

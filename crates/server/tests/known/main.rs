@@ -28,7 +28,6 @@ mod slow_phones;
 #[allow(dead_code)]
 mod stage;
 mod stolen_moderators;
-mod strays;
 mod swamped_servers;
 mod two_histories;
 mod wrong_clocks;

@@ -192,3 +192,61 @@ fn a_promised_copy_that_a_loss_passes_over_stays_only_if_it_has_more() {
         });
     }
 }
+
+#[test]
+fn nor_does_it_take_any_of_more_former_names_than_a_loss_has_ranges() {
+    lift_quotas();
+    run(async {
+        let it = Guarded::new().await;
+        let (scene, site, owner) = (&it.scene, &it.scene.first, &it.scene.owner);
+        for count in 0..2100 {
+            owner.set_name(&format!("name {count};")).await.unwrap();
+            scene.say("EXPIRED").await;
+        }
+        rescue_leaving_a_copy(&it).await;
+        owner.set(scene.stream, Setting::RetentionS(Some(5))).await.unwrap();
+        sleep(seconds(120)).await;
+        it.standby.crash_all();
+        owner.reopen(Some(&site.hint())).await.unwrap();
+        sleep(seconds(120)).await;
+        assert!(!holds(site, "EXPIRED") && holds(site, "name 2098;"));
+    });
+}
+
+#[test]
+fn a_stopped_copy_erases_its_present_topic_once_its_successor_purges_that_and_can_still_go_on() {
+    run(async {
+        let it = Guarded::new().await;
+        let (scene, site, owner) = (&it.scene, &it.scene.first, &it.scene.owner);
+        let topic = |text: &str| owner.set(scene.stream, Setting::Topic(text.into()));
+        let regretted = topic("REGRETTED").await.unwrap().position();
+        rescue_leaving_a_copy(&it).await;
+        topic("better").await.unwrap();
+        owner.retract(scene.stream, regretted).await.unwrap();
+        sleep(seconds(120)).await;
+        assert!(!holds(site, "REGRETTED"), "the stopped copy keeps its own topic");
+        let keeper = Keeper::new(&scene.world, "kept", site);
+        keeper.back_up().await.unwrap();
+        it.standby.crash_all();
+        keeper.restore(site, &[0]).await;
+        owner.reopen(Some(&site.hint())).await.unwrap();
+        assert_eq!(texts(&history(owner, scene.stream).await).last().unwrap(), "only here");
+        scene.member().await;
+        let _third = scene.hand_off("third").await;
+        scene.audit().await;
+    });
+}
+
+#[test]
+fn no_reopening_passes_over_a_standby_that_has_more_in_a_channel() {
+    run(async {
+        let Guarded { scene, member, .. } = &Guarded::new().await;
+        let channel = scene.owner.create_channel("news", Policy::Full).await.unwrap();
+        let keeper = Keeper::new(&scene.world, "kept", &scene.first);
+        keeper.back_up().await.unwrap();
+        member.group.send_text(channel, "later").await.unwrap();
+        sleep(seconds(5)).await;
+        keeper.restore(&scene.first, &[0]).await;
+        assert_reopening_is_refused(scene).await;
+    });
+}
