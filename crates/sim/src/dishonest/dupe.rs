@@ -43,13 +43,7 @@ pub async fn run(cast: Arc<Cast>, group: usize) {
             timeout(ms(600), until_deceived(adversary, &handle)).await
         {
             cast.stage.record.count("dupe: accepted a false head");
-            if dice.one_in(2) {
-                // A true receipt must not make her client forget the false head.
-                let sent =
-                    Actor::new(&cast, group, 0).on(&handle).send(guild.id.stream(), 1, 0).await;
-                sent.inspect(|()| cast.stage.record.count("dupe: wrote a message")).ok();
-            }
-            if let Err(detail) = judge(&cast, &handle, &chain, &perjury).await {
+            if let Err(detail) = judge(&cast, group, &handle, &chain, &perjury).await {
                 cast.stage.record.violate(Rule::OneHistory, format!("after {head:?}, {detail}"));
             }
         }
@@ -73,16 +67,36 @@ async fn until_deceived(
 
 /// `chain` is what the client knew before it accepted `perjury`.
 async fn judge(
-    cast: &Cast,
+    cast: &Arc<Cast>,
+    group: usize,
     handle: &Group,
     chain: &Chain,
     perjury: &Signed<Statement>,
 ) -> Result<(), String> {
     let tenure = perjury.value.tenure;
+    let has_signature =
+        |bytes: Vec<u8>| memchr::memmem::find(&bytes, &perjury.signature.0).is_some();
+    // A true receipt must not make her client forget the false head.
+    if cast.stage.dice.one_in(2) {
+        match Actor::new(cast, group, 0).on(handle).send(handle.id().stream(), 1, 0).await {
+            Ok(()) => cast.stage.record.count("dupe: wrote a message"),
+            // Only that tenure's seal may, and then the call hands her the signature.
+            Err(Error::Forked(evidence))
+                if tenure >= chain.current().number
+                    && handle.chain().is_some_and(|it| it.current().number > tenure)
+                    && evidence.check().is_ok_and(|it| it.tenures.contains(&tenure))
+                    && has_signature(encode(&evidence)) =>
+            {
+                cast.stage.record.count("dupe: got portable evidence");
+                return Ok(());
+            }
+            Err(_) => {}
+        }
+    }
     if tenure < chain.current().number {
         return Err(format!("which tenure {tenure} signed when the client knew that it had ended"));
     }
-    if memchr::memmem::find(&encode(&handle.state()), &perjury.signature.0).is_none() {
+    if !has_signature(encode(&handle.state())) {
         return Err("the client's state lacks the signature".into());
     }
     let outcome = match handle.snapshot().await {
