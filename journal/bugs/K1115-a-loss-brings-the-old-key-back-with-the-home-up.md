@@ -19,3 +19,5 @@ But the certificate is a commit, which members read. On real processes the owner
 An authority takes a certificate from anybody, so a member's client or home could bring it back. That would shorten the window in a group that is in use, and not close it. It was not tried.
 
 The manual said that a call to that server ends the old key. One that the server only relays, as a home, does not. The manual again says a call to the group, as 0.5.0's did.
+
+**Outcome: a [stated limit](../../docs/promises.md#stated-limits),** by these arguments. Its tests stay as they are, and fail if the limit ever goes.

@@ -80,3 +80,5 @@ By the tester of the handoff's fourth fixes, a model, from reading. Nothing was 
 
 It says nothing of a group with a bound on its joins, or with a retention in its circles. An operator who gives 100 GB to a group of 1,000 could grant each member 50 MB, and a refused join would show only a public count.
 For such a group the leak is a price: a stated size, and a disk that stays mostly empty. The second attempt refused honest use because it was sized for five million joins.
+
+**Outcome: a [stated limit](../../docs/promises.md#stated-limits),** by these arguments. Its tests stay as they are, and fail if the limit ever goes.

@@ -1,9 +1,14 @@
-# K1427: a kicked member returns by a spent link
+# K1427: a kicked member returned by a spent link
 
-**Open.** Found by the tester of the clients, a model.
+**Fixed.** Found by the tester of the clients, a model.
 
-A member spends a `--with` link of one use, is kicked, and returns by it. This breaks I2.
+A member spent a `--with` link of one use, was kicked, and returned by it.
 
-**Cause,** by reading. `Link::is_shut_to` exempts its earlier users.
+**Cause.** A spent link stays open to its users, since its joins may come in several requests. That lasted for good.
 
-No fix was tried, for lack of time. It has no test.
+**Fix.** A use is now of one stay in the group. A kick or a ban from one of the link's circles ends it too, or a part of the link that was kept back would undo that kick.
+The turn in that circle cannot stand in for this: a former member who is truly invited again has one too.
+
+**Cost.** A kick in a circle looks at that circle's invites. Someone who leaves and comes back spends a second use, as with any other invite.
+
+**Tests.** The last two in `whole/stopped_links.rs`.

@@ -47,3 +47,14 @@ By the tester of the handoff's fourth fixes, a model, from reading. Nothing was 
 
 **The heir: refuted.** The third design changes no number. The guard says that a moderator's kick erases no circle, and that a moderator cannot inherit one. With a second key in the circle, the thief does both at once, to history of any age.
 A wait of 30 days for an heir by a moderator's kick closes that, as it does for an emptied circle. An honest heir's retention would begin later, which is a price. That part stays a bug.
+
+## The heir's wait
+
+**Fixed.** When a moderator's kick or ban passes a circle to an heir whom its owner had not named, then for 30 days nobody sets its retention, purges what is over 7 days old, or purges over 1,024 positions at once.
+It holds for all who govern the circle, since the heir can promote anyone and lift the guard.
+
+It is a rule of the authority, kept as a mark among the refusals. A rule of the fold would need the group-wide kick in each circle's warrants, and would guard only against a lying authority, which can remove anyone from a circle anyway.
+
+**Costs.** An honest heir waits too, and so do the circle's moderators. The mark goes by dates, so a leap of time shortens the wait.
+
+**Test.** `a_moderators_kick_gives_nobody_the_right_to_erase_a_circle_for_thirty_days`, which was the expected failure. The purges of a week are a stated limit, by the argument above, and their test now demands that they pass.

@@ -26,3 +26,5 @@ It is refuted for every volume of *one* host, which is the usual snapshot: texts
 The price is a key for each block, and that one surviving disk could no longer be read, which breaks another promise. It was not built.
 
 The expected failure is `a_snapshot_of_one_replicas_volume_does_not_show_what_is_purged_later`, on a simulated disk.
+
+**Outcome: a [stated limit](../../docs/promises.md#stated-limits),** by these arguments. Its tests stay as they are, and fail if the limit ever goes.

@@ -84,3 +84,5 @@ By the tester of the handoff's fourth fixes, a model, from reading. Nothing was 
 
 **A handoff's duration: a price, as the text says, and overstated.** Only perfect hiding needs the largest wait. To round the wait up to a power of two would at most double it, and show a few bits in place of a weight.
 It was not tried, so this part has had no attempt. Since K168 a seal's deadline also keeps, for every later member, the seconds from the promise to the release. Past 1,024 streams those grow with the circles.
+
+**Outcome: a [stated limit](../../docs/promises.md#stated-limits),** by these arguments. Its tests stay as they are, and fail if the limit ever goes.

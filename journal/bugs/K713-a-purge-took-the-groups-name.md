@@ -11,4 +11,5 @@ The authority first refused the owner's as well. Six tests use that purge as pro
 
 **Tests.** `no_moderator_purges_the_name_that_a_group_was_founded_with_while_it_is_in_use` in `replayed/names.rs`, which got a receipt without the fix, and `a_purge_takes_what_it_names_or_says_what_stays`.
 
-**Open** for an owner's app. The manual of 0.5.0 says that a position alone erases a name in use, so a refusal in the libraries would break a documented call. The expected failure is `an_owners_purge_of_the_first_position_leaves_the_groups_name` in `known/purges.rs`.
+**Fixed for the owner too,** from data format 6 on. The authority refuses it, which is one check where the two libraries would have needed a read and a check each. An owner who means it sets the name again first, or retracts position 0.
+The test is `an_owners_purge_of_the_first_position_leaves_the_groups_name`, which was the expected failure.

@@ -29,6 +29,11 @@ The mark has the deadline that a leave signed at that moment would have, and ref
 
 ## The late join
 
-**Open.** A leave that finds no member commits nothing, so a join that is still on its way lands after it. The expected failure is `a_join_with_no_answer_cannot_land_after_a_later_leave` in the client's `record.rs`.
+**Fixed.** A leave that finds its author outside leaves a mark too. It refuses each of their joins and acceptances with that deadline or an earlier one, and a call that is still running signs again a second later.
+The mark has the leave's own deadline, so a relay that repeats the leave outdates nothing more.
 
-Two fixes were weighed, and neither was built. A mark like the join's needs a new rule of the log, and an allowance for people who are not members. Sending the join first needs both libraries to store their joins, helps only on one device, and publishes the name of someone who wants to be out.
+Keys cost nothing, and this is the one entry of a stranger's that costs a write. So strangers share 256 marks in 120 s, and only in a group that has an invite. Past that a leave gets `Unsettled`, which is true. A member's mark in a circle counts against their own allowance.
+
+To send the join first was weighed, and not built. It helps only on one device, and publishes the name of someone who wants to be out.
+
+**Tests.** `a_join_with_no_answer_cannot_land_after_a_later_leave`, which was the expected failure, and two in `whole/late_leaves.rs`.

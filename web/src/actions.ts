@@ -32,7 +32,8 @@ export class Actions {
 
   /** Offers only what the user has the right to do in the group, and in the stream that is `shown`. */
   draw(wide?: Place, shown?: Place): void {
-    const isOpen = wide && !wide.settings.rules.closed;
+    const isLocked = wide?.settings.rules.locked && wide.role === "Member";
+    const isOpen = wide && !wide.settings.rules.closed && !isLocked;
     const mayCreate = isOpen && (wide.role !== "Member" || !wide.settings.rules.no_circles);
     offer("new-circle", mayCreate && (() => this.createCircle()));
     const moderates = isOpen && wide.role !== "Member";

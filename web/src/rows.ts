@@ -183,6 +183,8 @@ function describeRule({ kind, value }: Rule): string {
       return ` let ${value ? "only the owner" : "moderators"} set expiry and make large purges`;
     case "Heir":
       return value ? " named the circle's heir" : " named no heir";
+    case "Locked":
+      return value ? " locked the group down" : " lifted the lockdown";
     case "Closed":
       return value ? " closed the group" : " opened the group again";
   }

@@ -1,7 +1,7 @@
 //! Takes entries from a request to the log, and their outcomes back.
 
 use guildhall_machine::history::{ReadError, Reader};
-use guildhall_machine::{Finality, Sender, Write, Written};
+use guildhall_machine::{Finality, LeaveMark, Sender, Write, Written};
 use guildhall_protocol::{
     Addressed, Claim, Class, Content, Entry, Facts, Frame, Hash, PublicKey, Refusal, Role,
     StreamId, Submit, Tagged, Verdict,
@@ -288,6 +288,11 @@ fn judge_stranger(cut: &Cut, write: &Write) -> Option<Written> {
     if cut.is_invited(&write.addressed) || cut.group.member(&write.addressed.entry.author).is_some()
     {
         return None;
+    }
+    match cut.group.leave_mark(&write.addressed, cut.time) {
+        LeaveMark::Needless => {}
+        LeaveMark::Needed => return None,
+        LeaveMark::Unsettled => return Some(Written::Refused(Refusal::Unsettled)),
     }
     let refusal = match Sender::of(cut.group.id().group, &write.addressed).finality(&cut.group) {
         Finality::Kept(..) => return None,

@@ -256,6 +256,8 @@ fn after_refusal(refusal: Refusal) -> &'static str {
         InvitePaused => "try again later, or ask a moderator",
         GroupClosed => "members can still read it, retract what they wrote, and leave",
         NeedsPhrase => "restore this device from the phrase, and give it",
+        Locked => "try again when a moderator has lifted that",
+        Inherited => "try again when that time has passed",
         HandoffUnderWay => "try again when it has ended",
     }
 }

@@ -167,6 +167,7 @@ fn setting_json(setting: &Setting) -> Value {
         Setting::Rule(Rule::NoCircles(is_on)) => ("circles", json!(who(*is_on))),
         Setting::Rule(Rule::Guarded(is_on)) => ("guarded", json!(is_on)),
         Setting::Rule(Rule::Heir(user)) => ("heir", json!(user)),
+        Setting::Rule(Rule::Locked(is_on)) => ("locked", json!(is_on)),
         Setting::Rule(Rule::Closed(is_on)) => ("closed", json!(is_on)),
         Setting::Key { name, value } => {
             return json!({ "setting": "key", "key": name, "value": value.as_deref().map(bytes_json) });

@@ -72,6 +72,7 @@ fn set(users: &mut impl Numbering, setting: &protocol::Setting, cover: Option<Co
             Rule::NoCircles(is_on) => Setting::NoCircles(is_on),
             Rule::Guarded(is_on) => Setting::Guarded(is_on),
             Rule::Closed(is_on) => Setting::Closed(is_on),
+            Rule::Locked(is_on) => Setting::Locked(is_on),
             Rule::Heir(user) => return Fact::Heir(user.map(|user| users.number(&user))),
         },
     })
@@ -151,8 +152,12 @@ fn content_fact(users: &mut impl Numbering, stream: StreamId, entry: Option<&Ent
         Content::PauseInvite { key, is_paused } => Fact::PauseInvite(digest(&key.0), *is_paused),
         Content::RateInvite { key, per_minute } => Fact::RateInvite(digest(&key.0), *per_minute),
         Content::Invite { key, terms } => {
+            let tie = entry.tie().filter(|_| entry.version >= protocol::FORMAT_4);
+            let tags = tie.map(|first| [protocol::invite_tag(key), first]);
             let (key, maker) = (key.0, users.number(author));
-            Fact::Invite(Invite { key, maker, expires: terms.expires, uses: terms.uses }.into())
+            Fact::Invite(
+                Invite { key, maker, expires: terms.expires, uses: terms.uses, tags }.into(),
+            )
         }
         Content::Revoke { key } => Fact::Revoke(digest(&key.0)),
         Content::Retract { .. } | Content::Purge { .. } | Content::Missing { .. } => {
@@ -273,14 +278,16 @@ fn settings(settings: &protocol::Settings) -> fold::Settings {
         losses: _,
         extensions: _,
         namings,
-        rules: protocol::Rules { read_only, slow_s, no_circles, guarded, heir, closed: is_closed },
+        rules:
+            protocol::Rules { read_only, slow_s, no_circles, guarded, heir, closed: is_closed, locked },
     } = *settings;
     let keys = keys.iter().map(|(name, value)| (text(name), text(value))).collect();
     let [of_name, of_topic] = namings.map(|naming| naming.map(|it| it.cover));
     let (name, topic) = (covered(name, of_name), covered(topic, of_topic));
     let closed = closed.map(|closing| (closing.user.0, closing.time));
     let heir = heir.map(|user| user.0);
-    let rules = fold::Rules { read_only, slow_s, no_circles, guarded, heir, closed: is_closed };
+    let rules =
+        fold::Rules { read_only, slow_s, no_circles, guarded, heir, closed: is_closed, locked };
     fold::Settings {
         name,
         topic,

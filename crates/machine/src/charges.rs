@@ -127,6 +127,7 @@ pub fn removes(content: &Content) -> bool {
                     | Rule::SlowS(1..)
                     | Rule::NoCircles(true)
                     | Rule::Closed(true)
+                    | Rule::Locked(true)
             ))
             | Content::Retract { .. }
             | Content::Purge { .. }

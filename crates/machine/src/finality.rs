@@ -6,7 +6,7 @@ use guildhall_protocol::{Addressed, Content, GroupId, NO_TURN, PublicKey, Tag, h
 use crate::Group;
 
 /// Refusals kept for one member. It counts only entries that they signed, in any stream or none.
-const MEMBER_REFUSALS_MAX: u32 = 1024;
+pub(crate) const MEMBER_REFUSALS_MAX: u32 = 1024;
 /// Refusals kept for all the strangers who hold one invite to the group.
 const INVITE_REFUSALS_MAX: u32 = 1 << 16;
 /// The same for those whose deadlines are days or years off, for each doubling of that.

@@ -99,6 +99,16 @@ pub(crate) enum Rule {
     /// Rival branches are filed, and stop a tenure that yields to them. A released one may be left for
     /// another branch. A loss need not be numbered above all rivals.
     Disputes,
+    /// A link's later invites admit only while its first does.
+    LinksStopTogether,
+    /// Whoever a spent link has admitted cannot come back by it.
+    UsesEndWithStays,
+    /// A leave that finds its author outside outdates their earlier joins.
+    LeavesOutdateJoins,
+    /// Not even the owner purges the name that a group was founded with, while it is in use.
+    OwnersKeepFirstNames,
+    /// A circle that passes to an heir by a moderator's kick keeps its history for 30 days.
+    HeirsWait,
 }
 
 impl Rule {
@@ -120,6 +130,8 @@ impl Rule {
             LostVaults | OnlyHoldsSettleTicks | RollbacksMarkVaults => 5,
             ContactsWithCommits | FormersAreKept => 5,
             Disputes => 5,
+            HeirsWait | LeavesOutdateJoins | OwnersKeepFirstNames => 6,
+            LinksStopTogether | UsesEndWithStays => 6,
         }
     }
 }
@@ -129,6 +141,8 @@ impl Rule {
 pub(crate) struct Rules(u8);
 
 impl Rules {
+    pub const PRESENT: Self = Self(FORMAT);
+
     pub fn has(self, rule: Rule) -> bool {
         self.0 >= rule.since()
     }

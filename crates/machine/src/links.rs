@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use guildhall_protocol::{Addressed, Content, PublicKey, Refusal, Tag, Time, hash};
 
+use crate::format::Rules;
 use crate::ties::Link;
 use crate::{Group, Refused, Write, Written};
 
@@ -55,9 +56,9 @@ impl Group {
     }
 
     /// Whether this is a newcomer's join by an invite whose last uses were spent in other streams.
-    pub(crate) fn is_spent(&self, sent: &Addressed, time: Time) -> bool {
+    pub(crate) fn is_spent(&self, sent: &Addressed, time: Time, rules: Rules) -> bool {
         self.limited_join(sent, time).is_some_and(|join| {
-            let is_shut = |link: Link| link.is_shut_to(sent.entry.author, self);
+            let is_shut = |link: Link| link.is_shut_to(sent.entry.author, self, rules);
             !join.is_member
                 && (self.tenure.refusals.count(&join.row.account) >= join.uses
                     || self.link_of(sent).is_some_and(is_shut))

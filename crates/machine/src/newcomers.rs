@@ -1,8 +1,8 @@
 //! Who is new in a group, and so may be one of a crowd. Keys cost nothing, and time in a group does.
-//! No replicated decision depends on it.
 
 use guildhall_protocol::{Addressed, Content, PublicKey, Role, Time};
 
+use crate::format::Rules;
 use crate::{Group, Write};
 
 impl Group {
@@ -31,14 +31,22 @@ impl Group {
     }
 
     /// The maker of a join's invite, if that is open to its author.
-    fn inviter(&self, sent: &Addressed, time: Time) -> Option<PublicKey> {
+    pub(crate) fn inviter(&self, sent: &Addressed, time: Time) -> Option<PublicKey> {
         let Content::Join { invite, .. } = &sent.entry.content else { return None };
         let state = self.streams.get(&sent.stream)?.state();
         let invite = state.live_invite(invite, time).filter(|it| !it.is_offer())?;
+        let role = || Some(self.member(&sent.entry.author)?.role);
         let is_shut = invite.gate.is_paused
             || state.bans.get(&sent.entry.author).is_some()
-            || self.is_spent(sent, time)
-            || self.group_wide()?.state().settings.rules.closed;
+            || self.is_spent(sent, time, Rules::PRESENT)
+            || self.is_stopped(sent, time)
+            || self
+                .group_wide()?
+                .state()
+                .settings
+                .rules
+                .allow_in_circle(&sent.entry.content, role)
+                .is_err();
         invite.origin.filter(|_| !is_shut).map(|origin| origin.maker)
     }
 }

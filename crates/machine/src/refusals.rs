@@ -20,7 +20,8 @@ pub struct Refused {
     pub account: PublicKey,
 }
 
-/// Marks the rows that [count a link's people](crate::ties). No entry's refusal is kept as this.
+/// Marks the rows that a commit has paid for, such as those that [count a link's people](crate::ties).
+/// No entry's refusal is kept as this.
 pub(crate) const OF_LINK: Refusal = Refusal::Unsettled;
 
 /// By deadline and entry hash. Past its deadline an entry is refused in any case.

@@ -4,7 +4,9 @@
 mod certificates;
 mod channels;
 mod drafts;
+mod heirs;
 mod homes;
+mod late_joins;
 mod late_leaves;
 
 use std::hint::black_box;
@@ -16,6 +18,7 @@ use guildhall_protocol::{
 };
 
 use self::homes::NamedHomes;
+pub use self::late_joins::LeaveMark;
 use super::ancestry::process_of;
 use super::finality::{Finality, Sender};
 use super::format::{Rule, Rules};
@@ -158,6 +161,9 @@ impl Sequencer<'_> {
         if let Err(refusal) = self.group.check_key(&signed.author, signed.keys()) {
             return Written::Refused(refusal);
         }
+        if let Err(refusal) = self.note_leaving(&write.addressed) {
+            return Written::Refused(refusal);
+        }
         let sender = Sender::of(self.group.id().group, &write.addressed);
         let charge = crate::charge(self.group.id().group, signed);
         let is_retraction = matches!(signed.content, Content::Retract { .. });
@@ -220,6 +226,7 @@ impl Sequencer<'_> {
         if stream.is_channel() {
             return self.commit(write);
         }
+        self.check_join(&write.addressed)?;
         if *stream != self.group.id().group.stream() {
             self.check_circle_entry(*stream, entry)?;
             self.upgrade(*stream, entry)?;
@@ -280,6 +287,9 @@ impl Sequencer<'_> {
             if spares && self.group.streams[&circle].state().roster.len() == 1 {
                 self.close(circle, user);
                 continue;
+            }
+            if spares && role == Some(Role::Owner) {
+                self.begin_heirs_wait(circle);
             }
             self.author(circle, Content::Removal { user }, None)
                 .expect("the index follows the rosters");
@@ -454,16 +464,24 @@ impl Sequencer<'_> {
 
     fn commit(&mut self, write: Write) -> Result<Header, Refusal> {
         if self.rules.has(Rule::LinksSpentTogether)
-            && self.group.is_spent(&write.addressed, self.time)
+            && self.group.is_spent(&write.addressed, self.time, self.rules)
+            || self.group.is_stopped(&write.addressed, self.time)
         {
             return Err(Refusal::InviteInvalid);
         }
         if self.rules.has(Rule::PurgesAreChecked) {
-            self.group.check_purge(&write)?;
             self.group.check_allowance(&write, self.time)?;
+            self.group.check_purge(&write, self.rules)?;
         }
-        let change_of_link =
-            self.rules.has(Rule::TiedInvites).then(|| self.group.change_of_link(&write.addressed));
+        self.check_erasure(&write)?;
+        let change_of_link = self
+            .rules
+            .has(Rule::TiedInvites)
+            .then(|| self.group.change_of_link(&write.addressed, self.rules));
+        let change_of_first = self
+            .rules
+            .has(Rule::LinksStopTogether)
+            .then(|| self.group.change_of_first(&write.addressed));
         let slows_returns = self.rules.has(Rule::SlowReturns);
         let Write { addressed: Addressed { stream: id, entry }, hashes, cited } = write;
         let (tenure, change) = (&self.group.tenure, RosterChange::of(&entry));
@@ -500,7 +518,10 @@ impl Sequencer<'_> {
         };
         self.note_run();
         if let Some(change) = change_of_link.flatten() {
-            self.group.change_link(change);
+            self.group.change_link(change, self.rules);
+        }
+        if let Some(change) = change_of_first.flatten() {
+            change.apply(self.group);
         }
         let (tenure, home) = (self.group.id(), home_of_mover(self.group));
         self.group.homes.moved(former_home, home);

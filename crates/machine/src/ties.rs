@@ -6,10 +6,13 @@
 use std::sync::Arc;
 
 use guildhall_protocol::{
-    Addressed, Content, Entry, Hash, InviteTag, PublicKey, StreamId, Tag, Time, hash, invite_tag,
+    Addressed, Content, Entry, Hash, InviteTag, PublicKey, Role, StreamId, Tag, Time, hash,
+    invite_tag,
 };
 
+use crate::format::{Rule, Rules};
 use crate::refusals::{OF_LINK, Refusals};
+use crate::stopped_links::First;
 use crate::{Group, Refused};
 
 /// A link of limited uses. Each of its invites has a row in the account `name`.
@@ -47,9 +50,20 @@ impl Link {
         PublicKey(hash(Tag::Server, &("people", self.name)).0)
     }
 
-    fn use_by(&self, user: PublicKey) -> Refused {
+    /// One use lasts for one stay in the group. `None` if that has not begun.
+    fn use_by(&self, user: PublicKey, group: &Group, rules: Rules) -> Option<Refused> {
         let account = self.people();
-        self.row(account, hash(Tag::Server, &("use", account, user)))
+        let entry = match rules.has(Rule::UsesEndWithStays) {
+            true => hash(Tag::Server, &("use", account, user, group.member(&user)?.joined)),
+            false => hash(Tag::Server, &("use", account, user)),
+        };
+        Some(self.row(account, entry))
+    }
+
+    /// Ends the use of one who has been put out of a circle.
+    fn end_of(&self, used: Refused) -> Refused {
+        let account = PublicKey(hash(Tag::Server, &("ended", self.name)).0);
+        self.row(account, hash(Tag::Server, &("ended", used.entry)))
     }
 
     fn drop_invite(&self, row: Hash, refusals: &mut Refusals) {
@@ -59,25 +73,35 @@ impl Link {
         }
     }
 
-    /// Whether as many people as it has uses have come by it, and `user` is not among them.
-    pub fn is_shut_to(&self, user: PublicKey, group: &Group) -> bool {
-        let (own, refusals) = (self.use_by(user), &group.tenure.refusals);
-        refusals.find(own.deadline, own.entry).is_none()
-            && refusals.count(&own.account) >= self.uses()
+    /// Whether as many people as it has uses have come by it, and `user` is not still among them.
+    pub fn is_shut_to(&self, user: PublicKey, group: &Group, rules: Rules) -> bool {
+        let refusals = &group.tenure.refusals;
+        let has = |row: Refused| refusals.find(row.deadline, row.entry).is_some();
+        refusals.count(&self.people()) >= self.uses()
+            && !self
+                .use_by(user, group, rules)
+                .is_some_and(|own| has(own) && !has(self.end_of(own)))
     }
 }
 
 /// What a commit does to a link.
+#[derive(Default)]
 pub(crate) struct LinkChange {
     /// The invites with these rows go.
     ended: Vec<(Link, Hash)>,
     kept: Vec<Refused>,
+    /// Whom it admits.
+    used: Option<(Link, PublicKey)>,
 }
 
 impl Group {
     /// The link of a join's invite, if that is or may be tied to others.
     pub(crate) fn link_of(&self, Addressed { stream, entry }: &Addressed) -> Option<Link> {
         let Content::Join { invite, .. } = &entry.content else { return None };
+        self.link_with(stream, invite)
+    }
+
+    fn link_with(&self, stream: &StreamId, invite: &PublicKey) -> Option<Link> {
         let (maker, expires, _) = self.limited_invite(stream, invite)?;
         [tie, loose_tie]
             .into_iter()
@@ -99,17 +123,6 @@ impl Group {
         self.tenure.refusals.rows().get(&(expires, row)).map(|&(_, name)| Link { name, expires })
     }
 
-    /// The uses left of the `maker`'s invite with this tag and expiry, if one of their streams has it.
-    fn uses_left(&self, maker: PublicKey, tag: InviteTag, expires: Time) -> Option<u32> {
-        let circles = self.circles_of(&maker).iter().filter_map(|id| self.streams.get(id));
-        self.group_wide().into_iter().chain(circles).find_map(|stream| {
-            let invite = stream.state().invites.get_by_path(tag)?;
-            invite.uses.filter(|_| {
-                invite.expires == expires && invite.origin.is_some_and(|it| it.maker == maker)
-            })
-        })
-    }
-
     /// The rows that an invite brings.
     fn ties_of(&self, Addressed { stream, entry }: &Addressed) -> Option<Vec<Refused>> {
         let Entry { author, content: Content::Invite { key, terms }, .. } = entry else {
@@ -120,7 +133,9 @@ impl Group {
         let [named, own] = ties.map(|tie| Link::new(tie, uses, terms.expires));
         // A first that has been alone has only so many uses left to share.
         let begun = || {
-            Some(Link::new(ties[0], self.uses_left(*author, first, terms.expires)?, terms.expires))
+            let (maker, expires) = (*author, terms.expires);
+            let (_, invite) = self.find_first(First { maker, tag: first, expires })?;
+            Some(Link::new(ties[0], invite.uses?, expires))
         };
         Some(if let Some(link) = self.link_at(terms.expires, ties[0]).or_else(begun) {
             ties.map(|tie| link.row(link.name, tie)).into()
@@ -135,7 +150,7 @@ impl Group {
     }
 
     /// What follows if `sent` is committed.
-    pub(crate) fn change_of_link(&self, sent: &Addressed) -> Option<LinkChange> {
+    pub(crate) fn change_of_link(&self, sent: &Addressed, rules: Rules) -> Option<LinkChange> {
         let rows_of = |maker, key, expires| {
             let rows = [tie, loose_tie].map(|row| row(maker, invite_tag(key)));
             rows.into_iter().filter_map(move |row| Some((self.link_at(expires, row)?, row)))
@@ -158,15 +173,35 @@ impl Group {
                 let row = (left == 1).then(|| tie(maker, invite_tag(invite)));
                 let spent = row.map(|row| (Link::new(row, 0, expires), row));
                 let spent = spent.map(|(link, row)| link.row(link.name, row));
-                let used = self.link_of(sent).map(|link| link.use_by(*author));
-                (Vec::new(), spent.into_iter().chain(used).collect())
+                let (kept, used) = (Vec::from_iter(spent), self.link_of(sent).zip(Some(*author)));
+                let is_any = !kept.is_empty() || used.is_some();
+                return is_any.then(|| LinkChange { kept, used, ..LinkChange::default() });
+            }
+            Content::Kick { user } | Content::Ban { user }
+                if *stream != self.id().group.stream() && rules.has(Rule::UsesEndWithStays) =>
+            {
+                // Only a moderator's entry may cost so much.
+                let state = self.streams.get(stream)?.state();
+                state.roster.get(author).filter(|it| it.role > Role::Member)?;
+                let invites = state.invites.iter().filter(|(_, it)| !it.is_offer());
+                let links = invites.filter_map(|(key, _)| self.link_with(stream, key));
+                let ends = links.filter_map(|link| {
+                    let used = link.use_by(*user, self, rules)?;
+                    self.tenure.refusals.find(used.deadline, used.entry).map(|_| link.end_of(used))
+                });
+                (Vec::new(), ends.collect())
             }
             _ => return None,
         };
-        (ended.len() + kept.len() > 0).then_some(LinkChange { ended, kept })
+        (ended.len() + kept.len() > 0).then_some(LinkChange { ended, kept, used: None })
     }
 
-    pub(crate) fn change_link(&mut self, LinkChange { ended, kept }: LinkChange) {
+    pub(crate) fn change_link(
+        &mut self,
+        LinkChange { ended, mut kept, used }: LinkChange,
+        rules: Rules,
+    ) {
+        kept.extend(used.and_then(|(link, user)| link.use_by(user, self, rules)));
         let refusals = &mut Arc::make_mut(&mut self.tenure).refusals;
         ended.into_iter().for_each(|(link, row)| link.drop_invite(row, refusals));
         kept.into_iter().for_each(|row| refusals.insert(row));

@@ -311,6 +311,9 @@ impl State {
             Content::Set(Setting::Rule(Rule::NoCircles(_) | Rule::Closed(_))) => {
                 require(group_wide, Misplaced)
             }
+            Content::Set(Setting::Rule(Rule::Locked(_))) => {
+                require(group_wide && self.settings.format >= crate::FORMAT_4, Misplaced)
+            }
             Content::Set(Setting::Rule(Rule::Heir(heir))) => {
                 require(!group_wide, Misplaced)?;
                 heir.as_ref().map_or(Ok(()), outranks_member)

@@ -100,6 +100,15 @@ pub enum Refusal {
     /// See [`crate::ChannelChange::Archive`].
     #[error("the channel is archived")]
     Archived,
+    /// A moderator of the group has removed the circle's owner in the last 30 days.
+    #[error(
+        "a moderator removed this circle's owner, so for 30 days nobody can set its retention, purge \
+         over 1,024 positions at once, or purge what is older than 7 days"
+    )]
+    Inherited,
+    /// See [`crate::Rules::locked`].
+    #[error("the group is locked down, so only its moderators can post, invite or add anything")]
+    Locked,
 }
 
 impl Refusal {

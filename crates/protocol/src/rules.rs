@@ -24,7 +24,13 @@ pub struct Rules {
     pub heir: Option<PublicKey>,
     /// Nothing is [added](Content::adds) to the group or its circles. Group-wide stream only.
     pub closed: bool,
+    /// Only the group's moderators add anything to it or its circles. Group-wide stream only, from format 4 on.
+    #[serde(default)]
+    pub locked: bool,
 }
+
+/// The rules of format 3, which are encoded together.
+pub(crate) type RulesIn3 = (bool, u32, bool, bool, Option<PublicKey>, bool);
 
 /// A change to one of the [`Rules`].
 #[allow(missing_docs)]
@@ -36,6 +42,7 @@ pub enum Rule {
     Guarded(bool),
     Heir(Option<PublicKey>),
     Closed(bool),
+    Locked(bool),
 }
 
 impl From<Rule> for Content {
@@ -78,6 +85,15 @@ impl Content {
 }
 
 impl Rules {
+    pub(crate) fn packed(self) -> RulesIn3 {
+        (self.read_only, self.slow_s, self.no_circles, self.guarded, self.heir, self.closed)
+    }
+
+    pub(crate) fn unpacked(in_3: RulesIn3, locked: bool) -> Self {
+        let (read_only, slow_s, no_circles, guarded, heir, closed) = in_3;
+        Self { read_only, slow_s, no_circles, guarded, heir, closed, locked }
+    }
+
     /// The rules after `entry`, which is allowed.
     pub fn after(mut self, entry: &Entry) -> Self {
         match entry.content {
@@ -89,6 +105,7 @@ impl Rules {
                 Rule::Guarded(is_on) => self.guarded = is_on,
                 Rule::Heir(user) => self.heir = user,
                 Rule::Closed(is_on) => self.closed = is_on,
+                Rule::Locked(is_on) => self.locked = is_on,
             },
             Content::PassOwnership { .. } => self.heir = None,
             _ => self.heir = self.heir.filter(|heir| entry.removes() != Some(*heir)),
@@ -99,7 +116,7 @@ impl Rules {
     /// What they say to `content` from an author of `role`, leaving out how often it may come.
     pub fn allow(&self, content: &Content, role: Role) -> Result<(), Refusal> {
         let is_plain_post = role == Role::Member && matches!(content, Content::Message { .. });
-        require(!(self.closed && content.adds()), Refusal::GroupClosed)?;
+        self.allow_adding(content, || Some(role))?;
         require(!(self.read_only && is_plain_post), Refusal::ReadOnly)?;
         require(!(self.guarded && role < Role::Owner && content.erases_much()), Refusal::Guarded)
     }
@@ -113,13 +130,23 @@ impl Rules {
     ) -> Result<(), Refusal> {
         let is_plain_creation =
             matches!(content, Content::Create { .. }) && role() < Some(Role::Moderator);
-        require(!(self.closed && content.adds()), Refusal::GroupClosed)?;
+        self.allow_adding(content, role)?;
         require(!(self.no_circles && is_plain_creation), Refusal::NoCircles)
+    }
+
+    /// The rules that hold in all of a group's streams. `role` is in the group.
+    fn allow_adding(
+        &self,
+        content: &Content,
+        role: impl Fn() -> Option<Role>,
+    ) -> Result<(), Refusal> {
+        require(!(self.closed && content.adds()), Refusal::GroupClosed)?;
+        require(!(self.locked && content.adds() && role() < Some(Role::Moderator)), Refusal::Locked)
     }
 
     /// Whether every member may post at any time.
     pub(crate) fn let_all_post(&self) -> bool {
-        !self.read_only && !self.closed && self.slow_s == 0
+        !self.read_only && !self.closed && !self.locked && self.slow_s == 0
     }
 }
 

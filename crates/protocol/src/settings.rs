@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize, Serializer};
 
 use crate::ending::{Ending, extended};
 use crate::limits::{CHAIN_RECORDS_MAX, KEYS_BYTES_MAX, KEYS_MAX};
+use crate::rules::RulesIn3;
 use crate::{
     Content, Entry, Extensions, FORMAT_1, FORMAT_2, FORMAT_3, FORMAT_4, Naming, PublicKey, Rule,
     Rules, Time,
@@ -111,11 +112,12 @@ struct Losses(
 );
 
 /// What format 3 adds.
-type Added = (Losses, Ending<Naming, AddedIn4>, Option<Naming>, Rules);
+type Added = (Losses, Ending<Naming, AddedIn4>, Option<Naming>, RulesIn3);
 
 /// What format 4 adds.
 #[derive(Default, Serialize, Deserialize)]
 struct AddedIn4 {
+    locked: bool,
     extensions: Extensions,
 }
 
@@ -211,9 +213,11 @@ impl Settings {
 
     fn packed(&self) -> Packed<&str, BorrowedKeys<'_>> {
         let Self { full_since, retention_s, keys_open, seal, format, closed, .. } = *self;
-        let in_4 = (format > FORMAT_3).then(|| AddedIn4 { extensions: self.extensions.clone() });
+        let in_4 = (format > FORMAT_3)
+            .then(|| AddedIn4 { locked: self.rules.locked, extensions: self.extensions.clone() });
         let [name, topic] = self.namings;
-        let in_3 = || (Losses(self.losses.clone()), Ending::new(name, in_4), topic, self.rules);
+        let in_3 =
+            || (Losses(self.losses.clone()), Ending::new(name, in_4), topic, self.rules.packed());
         let added = Ending::new(closed, (format > FORMAT_2).then(in_3));
         let ending = Ending::new(seal, (format > FORMAT_1).then_some(added));
         let keys = BorrowedKeys(&self.keys);
@@ -239,7 +243,7 @@ impl Settings {
                 (format, closed, (losses, [name, topic], rules, in_4))
             }
         };
-        let AddedIn4 { extensions } = in_4.unwrap_or_default();
+        let AddedIn4 { locked, extensions } = in_4.unwrap_or_default();
         Self {
             name,
             topic,
@@ -252,7 +256,7 @@ impl Settings {
             closed,
             losses,
             namings,
-            rules,
+            rules: Rules::unpacked(rules, locked),
             extensions,
         }
     }

@@ -43,7 +43,7 @@ pub enum Action {
     Retention,
     Purge,
     PassOwnership,
-    /// Half of all `Set`s. Sets a rule, or pauses or rates an invite to a circle.
+    /// Half of all `Set`s. Sets a rule, or revokes, pauses or rates a link's first invite.
     Moderate,
     /// Creates, renames or archives one. Only in runs with channels.
     Channel,
@@ -162,8 +162,10 @@ impl<'a> Actor<'a> {
                 self.submit(vec![self.cast.sign_channel(self.guild, handle).await?]).await
             }
             Action::InviteToCircle => {
+                let mut streams = vec![dice.pick(&[stream, self.guild.id.stream()]), stream];
+                streams.dedup();
                 let link =
-                    handle.invite(&[stream], FOR_GOOD, dice.pick(&[None, Some(1), Some(2)])).await;
+                    handle.invite(&streams, FOR_GOOD, dice.pick(&[None, Some(1), Some(2)])).await;
                 link.map(|link| self.guild.circle_links.lock().push(link))
             }
             Action::PassOwnership => {
@@ -172,6 +174,7 @@ impl<'a> Actor<'a> {
             }
             Action::Leave if self.user < KEEPERS => self.bequeath().await,
             Action::Retract if dice.one_in(8) => self.retract_some(stream).await,
+            Action::Set if dice.one_in(16) => self.lock_down().await,
             Action::Set if dice.one_in(2) => self.write(Action::Moderate, stream).await,
             _ => self.write(action, stream).await,
         };
@@ -224,6 +227,7 @@ impl<'a> Actor<'a> {
                 let (key, is_on) = (invite.public(), dice.one_in(2));
                 stream = circle;
                 dice.pick(&[
+                    Content::Revoke { key },
                     Content::PauseInvite { key, is_paused: is_on },
                     Content::RateInvite { key, per_minute: is_on.then_some(1) },
                 ])
@@ -244,6 +248,24 @@ impl<'a> Actor<'a> {
         };
         let entry = self.handle.sign(stream, content).await?;
         self.submit(vec![entry]).await
+    }
+
+    /// Long enough for commits that are dated within it.
+    async fn lock_down(&mut self) -> Result<(), Error> {
+        self.set_locked(true).await?;
+        self.cast.stage.dice.pause(1500..3000).await;
+        self.set_locked(false).await
+    }
+
+    async fn set_locked(&mut self, is_on: bool) -> Result<(), Error> {
+        let content = guildhall_protocol::Rule::Locked(is_on).into();
+        self.submit(vec![self.handle.sign(self.guild.id.stream(), content).await?]).await
+    }
+
+    /// Ends a lockdown whose moderator did not get to.
+    pub async fn lift_lockdown(&mut self) -> Result<(), Error> {
+        let wide = self.handle.read(self.guild.id.stream(), Window::NONE).await?.stream;
+        if wide.settings().rules.locked { self.set_locked(false).await } else { Ok(()) }
     }
 
     /// Offers anyone a place. Most answer one of their offers at once, and most of those accept.

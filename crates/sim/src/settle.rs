@@ -100,6 +100,8 @@ pub async fn users(cast: &Cast, tails: &BTreeMap<(usize, usize), Progress>) -> S
         .await
         .map_err(|error| (Rule::Live, format!("cannot register: {error}")))?;
     for (group, guild) in cast.groups.iter().enumerate() {
+        let lifted = Actor::new(cast, group, 0).lift_lockdown().await;
+        works(cast, &guild.handles[0], "lift a lockdown", lifted)?;
         let handle = newcomer.client.invited(&guild.link);
         works(cast, &handle, "join", handle.join(&guild.link, &NO_TAIL).await)?;
         let streams = guild.streams.lock().clone();

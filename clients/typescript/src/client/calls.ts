@@ -95,7 +95,7 @@ export abstract class MemberCalls {
     const first = keys[0]?.[1].public;
     const writes = keys.map(([stream, { public: key }]) => {
       const content = expiry.then((expires): Content => ({ kind: "Invite", key, terms: { expires, uses } }));
-      return uses !== null && first && key !== first
+      return first && key !== first
         ? this.writer.writeTied(stream, first, key, content)
         : this.writer.writeOnceKnown(stream, content);
     });

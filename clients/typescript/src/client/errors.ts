@@ -45,6 +45,10 @@ const BY_RULE: Partial<Record<Refusal, string>> = {
   InviteBusy: "the invite has admitted all that it may for now; try again in a minute",
   NeedsPhrase: "this takes the owner's recovery phrase; restore this device from the phrase, and give it",
   Archived: "the channel is archived",
+  Inherited:
+    "a moderator removed this circle's owner, so for 30 days nobody can set its retention, purge over 1,024 positions " +
+    "at once, or purge what is older than 7 days",
+  Locked: "the group is locked down, so only its moderators can post, invite or add anything",
   GroupClosed: "the group's owner has closed it; members can still read it, retract what they wrote, and leave",
 };
 

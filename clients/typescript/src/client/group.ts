@@ -463,7 +463,9 @@ export class Group extends OwnerCalls {
           const turn = isAboutTime(refusals[index] ?? null)
             ? join.entry.annex.turn
             : toldTurn(statement.value.verdicts[index]);
-          return turn === null ? join : this.parts.requester.signEntry(join.stream, join.entry.content, turn);
+          const { content, annex, deadline } = join.entry;
+          const after = refusals[index] === "WrongTurn" && turn === annex.turn ? deadline : 0;
+          return turn === null ? join : this.parts.requester.signEntry(join.stream, content, turn, undefined, after);
         });
         if (mended.every((join, index) => join === sent[index])) break;
         sent = mended;

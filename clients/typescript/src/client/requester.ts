@@ -154,12 +154,13 @@ export class Requester {
   }
 
   /** The user's entry, with a deadline from now. */
-  signEntry(stream: Hash, content: Content, turn: number | null, salt?: string): Addressed {
+  signEntry(stream: Hash, content: Content, turn: number | null, salt?: string, after = 0): Addressed {
     const [{ key }, { group }, usual] = [this.user, this.directory, this.deadline()];
-    // A leave must be later than a join that has outdated one, even within its second.
+    // A leave must be later than a join that has outdated one, even within its second, and the other way round.
     const isOutdated = ({ status, ...it }: Item) =>
       it.stream === stream && it.lastDeadline === usual && status.kind === "Refused" && status.refusal === "WrongTurn";
-    const deadline = usual + Number(content.kind === "Leave" && this.record.all().some(isOutdated));
+    const isBumped = ["Leave", "Accept"].includes(content.kind) && this.record.all().some(isOutdated);
+    const deadline = Math.max(usual + Number(isBumped), after + 1);
     const annex = { ...NO_ANNEX, turn, signer: key.signerOf(content, stream === group) };
     return signEntry(key, group, stream, content, deadline, annex, salt);
   }

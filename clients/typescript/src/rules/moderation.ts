@@ -14,6 +14,7 @@ const FIELDS = {
   Guarded: "guarded",
   Heir: "heir",
   Closed: "closed",
+  Locked: "locked",
 } as const;
 
 /** The same object, unless `entry` may change them. */
@@ -54,6 +55,7 @@ export function needsOwner(content: Content): boolean {
 /** What `rules` say to `content` from an author of `role`, leaving out how often it may come. */
 export function refusalBy(rules: Rules, content: Content, role: Role): Refusal | null {
   if (rules.closed && adds(content)) return "GroupClosed";
+  if (rules.locked && role === "Member" && adds(content)) return "Locked";
   if (rules.read_only && role === "Member" && content.kind === "Message") return "ReadOnly";
   return rules.guarded && role !== "Owner" && erasesMuch(content) ? "Guarded" : null;
 }

@@ -43,6 +43,7 @@ export const Rule = variants({
   Guarded: { value: bool },
   Heir: { value: option(Key) },
   Closed: { value: bool },
+  Locked: { value: bool },
 });
 export type Rule = Infer<typeof Rule>;
 

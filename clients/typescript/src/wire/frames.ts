@@ -51,6 +51,8 @@ export const Refusal = choice(
   "GroupClosed",
   "NeedsPhrase",
   "Archived",
+  "Inherited",
+  "Locked",
 );
 export type Refusal = Infer<typeof Refusal>;
 

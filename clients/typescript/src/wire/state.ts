@@ -135,8 +135,7 @@ export type Invite = Infer<typeof Invite>;
 
 export const Closing = struct({ user: Key, time: u32 });
 
-/** Who may do what in a stream. docs/moderation.md explains each. */
-export const Rules = struct({
+const RulesIn3 = struct({
   read_only: bool,
   slow_s: u32,
   no_circles: bool,
@@ -144,7 +143,8 @@ export const Rules = struct({
   heir: option(Key),
   closed: bool,
 });
-export type Rules = Infer<typeof Rules>;
+/** Who may do what in a stream. docs/moderation.md explains each. */
+export type Rules = Infer<typeof RulesIn3> & { readonly locked: boolean };
 export const NO_RULES: Rules = {
   read_only: false,
   slow_s: 0,
@@ -152,14 +152,15 @@ export const NO_RULES: Rules = {
   guarded: false,
   heir: null,
   closed: false,
+  locked: false,
 };
 
-const AddedIn4 = struct({ extensions: Extensions });
+const AddedIn4 = struct({ locked: bool, extensions: Extensions });
 const AddedIn3 = struct({
   losses: list(u64, 1024),
   name: ending(Naming, AddedIn4),
   topic: option(Naming),
-  rules: Rules,
+  rules: RulesIn3,
 });
 
 export const Settings = reshaped(
@@ -182,12 +183,12 @@ export const Settings = reshaped(
       closed: in2?.[0] ?? null,
       losses: in3?.losses ?? [],
       namings: [in3?.name[0] ?? null, in3?.topic ?? null] as const,
-      rules: in3?.rules ?? NO_RULES,
+      rules: in3 ? { ...in3.rules, locked: in4?.locked ?? false } : NO_RULES,
       extensions: in4?.extensions ?? [],
     };
   },
   ({ seal, format, closed, losses, namings: [name, topic], rules, extensions, ...rest }) => {
-    const in4 = format > FORMAT_3 ? { extensions } : undefined;
+    const in4 = format > FORMAT_3 ? { locked: rules.locked, extensions } : undefined;
     const in3 = format > FORMAT_2 ? { losses, name: [name, in4] as const, topic, rules } : undefined;
     return { ...rest, end: [seal, format > FORMAT_1 ? ([closed, in3] as const) : undefined] as const };
   },

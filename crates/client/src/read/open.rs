@@ -208,11 +208,16 @@ impl Opener {
         Ok(Opened { snapshot, pages, connection, breaks: self.breaks })
     }
 
-    fn sign_join(group: &Group, (stream, invite): &(StreamId, SecretKey), turn: u32) -> Addressed {
+    fn sign_join(
+        group: &Group,
+        (stream, invite): &(StreamId, SecretKey),
+        turn: u32,
+        after: u32,
+    ) -> Addressed {
         let (client, id) = (group.client(), group.id());
         let profile = if *stream == id.stream() { client.profile() } else { Default::default() };
         let content = Content::join(id, *stream, invite, client.user(), profile);
-        let deadline = group.guess_time().saturating_add(LIFETIME_S);
+        let deadline = group.guess_time().saturating_add(LIFETIME_S).max(after.saturating_add(1));
         group.sign_until(*stream, content, deadline, Some(turn))
     }
 
@@ -224,12 +229,14 @@ impl Opener {
         refusal: Option<Refusal>,
     ) -> Option<Refusal> {
         group.client().options().joins.note_verdict(group.id(), sent, refusal);
-        let turn = match refusal.filter(|it| is_correction(*it))? {
-            Refusal::WrongTurn(turn) => turn,
-            _ => sent.entry.annex.turn?,
+        let (turn, after) = match (refusal.filter(|it| is_correction(*it))?, sent.entry.annex.turn?)
+        {
+            // A join must be later than a leave that has outdated one, even within its second.
+            (Refusal::WrongTurn(turn), own) if turn == own => (turn, sent.entry.deadline),
+            (Refusal::WrongTurn(turn), _) | (_, turn) => (turn, 0),
         };
         if let Some(index) = self.joins.iter().position(|join| join == sent) {
-            self.joins[index] = Self::sign_join(group, &self.invites[index], turn);
+            self.joins[index] = Self::sign_join(group, &self.invites[index], turn, after);
         }
         refusal
     }
@@ -264,7 +271,7 @@ impl Question for Opener {
         via: Option<PublicKey>,
     ) -> Result<(Request, Self::Sent), Error> {
         if self.joins.is_empty() {
-            self.joins = self.invites.iter().map(|it| Self::sign_join(group, it, 0)).collect();
+            self.joins = self.invites.iter().map(|it| Self::sign_join(group, it, 0, 0)).collect();
         }
         self.joins
             .iter()

@@ -41,7 +41,7 @@ impl Group {
             let content =
                 preparing.clone().map_ok(move |(_, terms)| Content::Invite { key, terms });
             let first = invites[0].1.public();
-            writes.push(match uses.is_some() && key != first {
+            writes.push(match key != first {
                 true => self.write_tied(*stream, first, content).left_future(),
                 false => self.write_once_known(*stream, content).right_future(),
             });

@@ -149,7 +149,7 @@ fn a_message_that_landed_unseen_is_not_sent_again_once_purged_nor_if_it_is_out_o
                 client.join(&world.link, &View::default()).await.unwrap();
             } else {
                 let end = world.post(1).await + 1;
-                world.owner.purge(world.stream, vec![0..1, 1..end]).await.unwrap();
+                world.owner.purge(world.stream, Vec::from_iter(Some(0..end))).await.unwrap();
             }
             device.user.net.mend();
             let landed = device.start().await.outbox().landed("unseen").await;

@@ -62,7 +62,6 @@ fn a_leave_with_no_answer_cannot_land_after_a_later_join() {
 }
 
 #[test]
-#[should_panic(expected = "K782: a late join has undone a leave")]
 fn a_join_with_no_answer_cannot_land_after_a_later_leave() {
     run(async {
         let world = Federation::new(Policy::Full).await;
@@ -80,7 +79,8 @@ fn a_join_with_no_answer_cannot_land_after_a_later_leave() {
         let is_out = matches!(group.leave(world.stream).await, Ok(_) | Err(Error::NotMember));
         world.owner.submit(vec![late]).await.unwrap();
         let is_in = group.snapshot().await.is_ok();
-        assert!(!(is_out && is_in), "K782: a late join has undone a leave");
+        assert!(is_out && !is_in, "a late join has undone a leave");
+        group.join(&world.link, &View::default()).await.unwrap();
     });
 }
 

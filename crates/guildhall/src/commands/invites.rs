@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use guildhall_client::{Diagnosis, Error, Selection, SourceReport, View};
 use guildhall_protocol::verify::VerifiedSnapshot;
-use guildhall_protocol::{Content, InviteLink, MapName, PublicKey, Refusal, Role, StreamId};
+use guildhall_protocol::{Content, InviteLink, PublicKey, Refusal, Role};
 use serde_json::json;
 
 use super::groups::{stream_json, stream_line};
+use super::named_invites::named_invites;
 use super::reading::{Until, follow};
 use super::{invite_list, saved, values};
 use crate::account::Account;
@@ -15,7 +16,7 @@ use crate::failure::{Failure, Kind, OrFail, Outcome};
 use crate::files;
 use crate::names::short;
 use crate::store::Hold;
-use crate::visit::{Place, Visit};
+use crate::visit::Place;
 
 /// A link as it was pasted. Not parsed by clap, whose errors would repeat the secret.
 #[derive(clap::Args)]
@@ -175,7 +176,7 @@ pub enum InviteCommand {
 pub struct Named {
     /// GROUP or GROUP/CIRCLE
     place: Place,
-    /// Its id from `invite list`, or its link, which stands for all the link's invites
+    /// Its link, or its id from `invite list`. Either stands for all the link's invites
     invite: String,
 }
 
@@ -230,29 +231,6 @@ impl InviteCommand {
             Self::Diagnose(link) => diagnose(account, &link.parse()?).await,
         }
     }
-}
-
-pub fn is_link(invite: &str) -> bool {
-    invite.contains(':')
-}
-
-/// The stream and the key of each invite in a link, or of the one with this id.
-pub async fn named_invites(visit: &Visit, wanted: &str) -> Outcome<Vec<(StreamId, PublicKey)>> {
-    Ok(match is_link(wanted) {
-        true => {
-            let link: InviteLink = wanted.parse()?;
-            if link.group != visit.group.id() {
-                return Err(Failure::usage("that link is to another group")
-                    .next("see `guildhall group list`"));
-            }
-            link.invites.iter().map(|(stream, key)| (*stream, key.public())).collect()
-        }
-        false => {
-            let key =
-                visit.find("invite", wanted, visit.stream, MapName::Invites, "invite list PLACE");
-            vec![(visit.stream, key.await?.key)]
-        }
-    })
 }
 
 async fn change(

@@ -15,6 +15,7 @@ mod keys;
 pub mod lost;
 mod members;
 mod messages;
+mod named_invites;
 mod offers;
 mod page;
 mod purge;
@@ -153,6 +154,8 @@ enum UserCommand {
     Members(members::MemberCommand),
     #[command(flatten)]
     Offers(offers::OfferCommand),
+    /// Let only the group's moderators post, invite or add anything, in all its streams. Nobody can join
+    Lockdown(raids::Lockdown),
     /// Pause an invite, ban all who came by it since some time, and purge their messages and names
     ClearRaid(raids::ClearRaid),
     /// Show or change a stream's name, topic, history policy, retention, rules and application keys
@@ -244,6 +247,7 @@ impl UserCommand {
             Self::Invite(command) => command.run(account).await,
             Self::Members(command) => command.run(account).await,
             Self::Offers(command) => command.run(account).await,
+            Self::Lockdown(command) => command.run(account).await,
             Self::ClearRaid(command) => command.run(account).await,
             Self::Settings(command) => command.run(account).await,
             Self::Governance(command) => command.run(account).await,

@@ -1,20 +1,36 @@
-//! Clearing up after everyone who came by one invite.
+//! Locking a group down, and clearing up after everyone who came by one invite.
 
 use std::collections::BTreeSet;
 
 use guildhall_client::{Cleared, Error, Raid};
-use guildhall_protocol::limits::LISTING_ROWS_MAX;
-use guildhall_protocol::verify::Rows;
-use guildhall_protocol::{MapName, PublicKey, Refusal, StreamId};
+use guildhall_protocol::{Refusal, Rule};
 use serde_json::json;
 
-use super::invites::{is_link, named_invites};
+use super::named_invites::named_invites;
 use super::values::{self, Since};
 use crate::account::Account;
 use crate::failure::{Failure, Kind, Outcome};
 use crate::names::short;
 use crate::output::{quoted, timestamp};
-use crate::visit::{Place, Visit};
+use crate::visit::Place;
+
+#[derive(clap::Args)]
+pub struct Lockdown {
+    /// The group
+    group: String,
+    /// Lift it
+    #[arg(long)]
+    undo: bool,
+}
+
+impl Lockdown {
+    pub async fn run(self, account: &mut Account) -> Outcome {
+        let visit = account.visit_named(&self.group).await?;
+        let receipt = visit.group.write(visit.stream, Rule::Locked(!self.undo).into()).await?;
+        super::saved(account.output, if self.undo { "Lifted" } else { "Locked down" }, receipt);
+        Ok(())
+    }
+}
 
 #[derive(clap::Args)]
 pub struct ClearRaid {
@@ -37,7 +53,7 @@ impl ClearRaid {
     pub async fn run(self, account: &mut Account) -> Outcome {
         let (visit, output) = (account.visit(&self.place).await?, account.output);
         let (stream, since) = (visit.stream, self.since.at(visit.snapshot.time(), output)?);
-        let mut invites = named_invites(&visit, &self.invite).await?;
+        let invites = named_invites(&visit, &self.invite).await?;
         let &(_, invite) = invites.iter().find(|it| it.0 == stream).ok_or_else(|| {
             Failure::usage("that link holds no invite to this stream")
                 .next("name the place that it was made for")
@@ -59,10 +75,6 @@ impl ClearRaid {
         let Cleared { banned, purged, unmoderated, unbanned, unpurged, lasting } =
             visit.group.clear_raid(&raid).await.map_err(failure)?;
         // The rest of a leaked link would let any member into its circles.
-        if !is_link(&self.invite) {
-            let others = made_with(&visit, invite).await;
-            invites.extend(others.map_err(|error| failure(error).after_change())?);
-        }
         for &(other, key) in invites.iter().filter(|it| it.0 != stream) {
             match visit.group.pause_invite(other, key, true).await {
                 Ok(_) | Err(Error::Refused(Refusal::NoSuchTarget)) => {}
@@ -101,28 +113,4 @@ impl ClearRaid {
                 ))),
         }
     }
-}
-
-/// The invites to the user's other circles that have the maker and the expiry of `invite`, as a link's do.
-async fn made_with(visit: &Visit, invite: PublicKey) -> Result<Vec<(StreamId, PublicKey)>, Error> {
-    let invites_of = async |stream| {
-        let mut pages = visit.group.list(stream, MapName::Invites, LISTING_ROWS_MAX);
-        let mut all = Vec::new();
-        while let Some(page) = pages.next().await? {
-            let Rows::Invites(rows) = page.rows() else { continue };
-            let rows = rows.iter().filter(|(_, it)| !it.is_offer());
-            all.extend(rows.filter_map(|(key, it)| Some((*key, (it.origin?.maker, it.expires)))));
-        }
-        Ok::<_, Error>(all)
-    };
-    let mut found = Vec::new();
-    let own = invites_of(visit.stream).await?.into_iter().find(|it| it.0 == invite);
-    let Some((_, making)) = own else { return Ok(found) };
-    for circle in visit.circles().map(|it| it.id()) {
-        if circle != visit.stream {
-            let invites = invites_of(circle).await?.into_iter();
-            found.extend(invites.filter(|it| it.1 == making).map(|it| (circle, it.0)));
-        }
-    }
-    Ok(found)
 }

@@ -130,6 +130,15 @@ impl SettingsCommand {
             }
             saved(account.output, "Set", receipt);
         }
+        if self.posting == Some(Who::Moderators) && self.place.circle.is_none() {
+            let open = visit.circles().map(|it| it.settings()).filter(|it| !it.rules.read_only);
+            let names = Vec::from_iter(open.map(|it| quoted(&it.name).to_string()));
+            let among = if names.is_empty() { "" } else { ", such as " };
+            account.output.note(format_args!(
+                "Members can still post in channels, and in circles{among}{}. `guildhall lockdown` stops that too.",
+                names[..names.len().min(3)].join(", ")
+            ));
+        }
         Ok(())
     }
 }
@@ -158,7 +167,11 @@ fn show(output: Output, settings: &Settings, is_circle: bool) -> Outcome {
         true => {
             vec![format!("heir       {}", rules.heir.map_or("none".into(), |it| it.to_string()))]
         }
-        false => vec![format!("circles    {circles}"), format!("closed     {}", rules.closed)],
+        false => vec![
+            format!("circles    {circles}"),
+            format!("closed     {}", rules.closed),
+            format!("locked     {}", rules.locked),
+        ],
     };
     let key_lines = keys.iter().map(|(name, value)| {
         format!("key        {} = {}", quoted(name), quoted(&String::from_utf8_lossy(value)))
@@ -178,6 +191,7 @@ fn show(output: Output, settings: &Settings, is_circle: bool) -> Outcome {
         "heir": rules.heir,
         "circles": (!is_circle).then_some(circles),
         "closed": (!is_circle).then_some(rules.closed),
+        "locked": (!is_circle).then_some(rules.locked),
     });
     output.emit_lines(value, lines.into_iter().chain(own_lines).chain(key_lines))
 }

@@ -271,3 +271,36 @@ fn a_purge_takes_what_it_names_or_says_what_stays() {
     let warning = ada.run(&format!("purge Guild {first}-{key}"), b"").2;
     assert!(warning.contains(&format!("text stays, first at position {key}")), "{warning}");
 }
+
+#[test]
+fn the_id_of_any_of_a_links_invites_stops_all_of_them_and_no_other() {
+    let world = World::new();
+    let server = world.server("ember", 3);
+    let (ada, quiet) = world.guild(&server);
+    ada.ok("circle create Guild Council");
+    let leaked = &ada.json("invite create Guild --with Council")[0];
+    // Most often it is made in the same second, and so has the same expiry.
+    let other = ada.invite("Guild/Council");
+    let [link, id] =
+        [&leaked["link"], &leaked["invites"][1]["invite"]].map(|it| it.as_str().unwrap());
+    ada.ok(&format!("invite revoke Guild/Council {id}"));
+    world.user("eve").fails(&format!("join {link} --as eve"), Kind::InviteNotValid, "not valid");
+    world.member("bob", &quiet).ok(&format!("join {other}"));
+}
+
+#[test]
+fn a_lockdown_covers_the_circles_until_it_is_lifted() {
+    let world = World::new();
+    let server = world.server("ember", 3);
+    let (ada, link) = world.guild(&server);
+    let raider = world.member("raider", &link);
+    raider.ok("circle create Guild Den");
+    ada.ok("lockdown Guild");
+    for place in ["Guild", "Guild/Den"] {
+        raider.fails(&format!("send {place} spam"), Kind::Refused, "locked down");
+    }
+    raider.fails("lockdown Guild --undo", Kind::Refused, "role");
+    ada.ok("send Guild hold on");
+    ada.ok("lockdown Guild --undo");
+    raider.ok("send Guild/Den sorry");
+}

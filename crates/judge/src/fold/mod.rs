@@ -153,7 +153,7 @@ impl<'a> State<'a> {
             }
             Fact::Offer { maker, user } => {
                 let (key, expires) = (self.names.key(user), time.saturating_add(OFFER_S));
-                let invite = Invite { key, maker, expires, uses: Some(1) };
+                let invite = Invite { key, maker, expires, uses: Some(1), tags: None };
                 self.set_invite(Admission::new(invite, position, true));
             }
             Fact::Accept(user) => {

@@ -18,6 +18,7 @@ pub struct Rules {
     pub guarded: bool,
     pub heir: Option<Key>,
     pub closed: bool,
+    pub locked: bool,
 }
 
 #[derive(Default)]
@@ -53,6 +54,12 @@ impl State<'_> {
         let is_guarded = rules.guarded && role == Some(Role::Moderator);
         match if let Keyed(keyed) = fact { &keyed.1 } else { fact } {
             Message | SetName(..) | SetProfile(..) | Join { .. } | Invite(_) if rules.closed => {
+                false
+            }
+            Join { .. } if rules.locked => false,
+            Message | SetName(..) | SetProfile(..)
+                if rules.locked && role == Some(Role::Member) =>
+            {
                 false
             }
             Message if rules.read_only && role == Some(Role::Member) => false,

@@ -64,6 +64,7 @@ impl Settings {
             Setting::NoCircles(is_on) => self.rules.no_circles = is_on,
             Setting::Guarded(is_on) => self.rules.guarded = is_on,
             Setting::Closed(is_on) => self.rules.closed = is_on,
+            Setting::Locked(is_on) => self.rules.locked = is_on,
             Setting::KeysOpen(open) => self.keys_open = open,
             Setting::Key { name, value: Some(value) } => _ = self.keys.insert(name, value),
             Setting::Key { name, value: None } => _ = self.keys.remove(&name),

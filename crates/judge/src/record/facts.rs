@@ -52,6 +52,8 @@ pub struct Invite {
     pub maker: UserNumber,
     pub expires: u32,
     pub uses: Option<u32>,
+    /// Its own tag, and the one that it names as its link's first. From format 4 on.
+    pub tags: Option<[[u8; 8]; 2]>,
 }
 
 /// A change to one setting. Texts and values are digests.
@@ -68,6 +70,7 @@ pub enum Setting {
     NoCircles(bool),
     Guarded(bool),
     Closed(bool),
+    Locked(bool),
 }
 
 /// A change to a group's list of channels.

@@ -1,6 +1,7 @@
 //! Holds each answer in a record against the models of the streams.
 
 mod channels;
+mod doors;
 mod leaks;
 mod runs;
 mod snapshots;

@@ -2,6 +2,7 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::doors::Doors;
 use super::runs::may_overlap;
 use super::{Judge, Subject};
 use crate::Rule;
@@ -111,6 +112,7 @@ impl Judge<'_> {
         let evidence = self.evidence;
         let sent = evidence.record.writes.iter().map(|write| write.entry);
         let sent = FxHashSet::from_iter(sent.chain(evidence.record.lost_entries.iter().copied()));
+        let mut doors = FxHashMap::default();
         for (stream, model) in (0..).zip(&evidence.streams) {
             let (group, at) = (evidence.context.group_of(stream), evidence.context.end());
             let subject = Subject { user: None, group, at };
@@ -133,6 +135,12 @@ impl Judge<'_> {
                 self.check_citations(subject, stream);
             } else if stream != evidence.context.groupwide(group) {
                 self.check_circle_follows_group(subject, stream);
+                let wide = || Doors::of(evidence.group(group).slots.unwrap_or_default());
+                for (place, breach) in doors.entry(group).or_insert_with(wide).breaches(slots) {
+                    let position = model.starting.length + place;
+                    let problem = format_args!("slot {position} of stream {stream}: {breach}");
+                    self.check(Rule::Private, false, subject, problem);
+                }
             }
         }
     }

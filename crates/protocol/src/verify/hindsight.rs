@@ -141,7 +141,9 @@ impl Rights {
         match &entry.content {
             Content::Create { .. } => founder.is_none_or(|tenure| tenure.owner == entry.author),
             Content::Expire { retention_s, .. } => self.retention_s == Some(*retention_s),
-            Content::Join { .. } | Content::Accept | Content::Decline => !self.rules.closed,
+            Content::Join { .. } | Content::Accept | Content::Decline => {
+                !self.rules.closed && !self.rules.locked
+            }
             content if content.is_by_authority() => true,
             content => {
                 let role = self.roles.get(&entry.author).copied().unwrap_or(Role::Member);

@@ -92,8 +92,9 @@ fn content(dice: &mut Dice, group: &Authority, stream: StreamId, author: &str) -
             let is_on = dice.below(3) == 0;
             let (slow_s, heir) =
                 (dice.pick(&[0, 40, 200]), dice.pick(&[None, Some(user), Some(user)]));
-            let rules = [Rule::ReadOnly, Rule::NoCircles, Rule::Guarded, Rule::Closed]
-                .map(|rule| rule(is_on));
+            let rules =
+                [Rule::ReadOnly, Rule::NoCircles, Rule::Guarded, Rule::Closed, Rule::Locked]
+                    .map(|rule| rule(is_on));
             dice.pick(&[&rules[..], &[Rule::SlowS(slow_s), Rule::Heir(heir)]].concat()).into()
         }
         34 => Content::PauseInvite {

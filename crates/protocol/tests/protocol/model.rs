@@ -132,6 +132,7 @@ impl Model {
                     if self.circle { InviteInvalid } else { Banned },
                 )?;
                 check(!self.settings.rules.closed, GroupClosed)?;
+                check(!self.settings.rules.locked, Refusal::Locked)?;
                 check(
                     !terms.gate.is_paused,
                     if self.circle { InviteInvalid } else { InvitePaused },
@@ -220,7 +221,8 @@ impl Model {
     fn check_rules(&self, entry: &Entry) -> Result<(), Refusal> {
         use {Content::*, Setting::*};
         let (rules, role) = (self.settings.rules, self.roster[&entry.author].role);
-        let open = check(!rules.closed, GroupClosed);
+        let open = check(!rules.closed, GroupClosed)
+            .and(check(!rules.locked || role != Role::Member, Refusal::Locked));
         match entry.content {
             Message { .. } => open.and(check(!rules.read_only || role != Role::Member, ReadOnly)),
             SetName(_)
@@ -372,6 +374,10 @@ impl Model {
                         rules.no_circles = moderator.and(wide).and(Ok(is_on))?
                     }
                     Rule::Guarded(is_on) => rules.guarded = owner.and(Ok(is_on))?,
+                    Rule::Locked(is_on) => {
+                        let is_new = check(self.settings.format >= FORMAT_4, Misplaced);
+                        rules.locked = moderator.and(wide).and(is_new).and(Ok(is_on))?
+                    }
                     Rule::Closed(is_on) => rules.closed = owner.and(wide).and(Ok(is_on))?,
                     Rule::Heir(ref heir) => {
                         owner

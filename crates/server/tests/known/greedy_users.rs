@@ -8,7 +8,7 @@ use crate::stage::*;
 
 /// A purge brings a checkpoint, so that what counts is history and not the log.
 async fn checkpoint(scene: &Scene) {
-    scene.owner.purge(scene.stream, Vec::from_iter(Some(0..1))).await.unwrap();
+    scene.owner.purge(scene.stream, Vec::from_iter(Some(1..2))).await.unwrap();
     sleep(seconds(30)).await;
 }
 

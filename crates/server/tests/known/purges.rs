@@ -6,20 +6,6 @@ use guildhall_protocol::{Policy, TailMode};
 use crate::harness::*;
 
 #[test]
-#[should_panic(expected = "K713: the group has lost its name")]
-fn an_owners_purge_of_the_first_position_leaves_the_groups_name() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        drop(scene.owner.purge(scene.stream, Vec::from_iter(Some(0..1))).await);
-        let snapshot = scene.owner.snapshot().await.unwrap();
-        assert!(
-            !snapshot.streams()[0].settings().name.is_empty(),
-            "K713: the group has lost its name"
-        );
-    });
-}
-
-#[test]
 #[should_panic(expected = "K798: the first screen has no message")]
 fn a_first_screen_reads_on_past_a_large_cleared_raid() {
     run(async {

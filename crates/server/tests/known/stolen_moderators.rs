@@ -1,7 +1,6 @@
-//! A guard lets a moderator clear a raid. The thief of their key should not get to clear the group.
+//! A stated limit: a guard lets a moderator clear a raid, and so lets the thief of their key purge as much.
 
-use guildhall_client::View;
-use guildhall_protocol::{Content, Policy, Role, Setting};
+use guildhall_protocol::{Content, Policy, Role};
 
 use crate::harness::*;
 
@@ -13,36 +12,14 @@ async fn scene_with_thief() -> (Scene, User) {
 }
 
 #[test]
-#[should_panic(expected = "K442: the thief has purged all that the owner said this week")]
-fn a_moderator_cannot_purge_a_week_of_messages_that_no_raider_wrote() {
+fn a_moderator_can_purge_a_week_of_messages_that_no_raider_wrote() {
     run(async {
         let (scene, thief) = scene_with_thief().await;
         let end = scene.chatter(3 * 1024).await + 1;
         for start in [1, 2, 3].map(|part| end - part * 1024) {
             let ranges = Vec::from_iter(Some(start..start + 1024));
-            let _ = thief.group.write(scene.stream, Content::Purge { ranges }).await;
+            thief.group.write(scene.stream, Content::Purge { ranges }).await.unwrap();
         }
-        let purged = scene.audit().await;
-        assert!(purged < 3 * 1024, "K442: the thief has purged all that the owner said this week");
-    });
-}
-
-#[test]
-#[should_panic(expected = "K442: an accomplice has erased the circle's history")]
-fn a_moderators_kick_gives_nobody_the_right_to_erase_a_circle() {
-    run(async {
-        let (scene, thief) = scene_with_thief().await;
-        let (member, accomplice) = (scene.member().await, scene.member().await);
-        let circle = member.group.create_circle("team", Policy::Full).await.unwrap();
-        member.group.send_text(circle, "PRECIOUS").await.unwrap();
-        let link = member.group.invite(&[circle], HOUR, None).await.unwrap();
-        accomplice.group.join(&link, &View::default()).await.unwrap();
-        assert_ne!(scene.first.files_with(b"PRECIOUS"), []);
-
-        let _ = thief.group.write(scene.stream, Content::Kick { user: member.id }).await;
-        let _ = accomplice.group.write(circle, Content::Set(Setting::RetentionS(Some(60)))).await;
-        sleep(seconds(180)).await;
-        let is_kept = !scene.first.files_with(b"PRECIOUS").is_empty();
-        assert!(is_kept, "K442: an accomplice has erased the circle's history");
+        assert_eq!(scene.audit().await, 3 * 1024);
     });
 }

@@ -247,7 +247,7 @@ fn starting(plan: &Plan, stream: StreamNumber) -> StartingStream {
     let owner = members[0];
     let create =
         Fact::Create { owner, name: 0, full_history: false, format: 2, profile: Stated::Blank };
-    let invite = Invite { key: INVITE, maker: owner, expires: 100, uses: None };
+    let invite = Invite { key: INVITE, maker: owner, expires: 100, uses: None, tags: None };
     let first = [create, Fact::Invite(invite.into()), join(members[1]), join(members[2])];
     let facts = first.into_iter().chain(std::iter::repeat(Fact::Message));
     (0..START).zip(facts).for_each(|(position, fact)| starting.push(id(stream, position), 0, fact));

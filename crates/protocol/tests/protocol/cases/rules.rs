@@ -108,7 +108,8 @@ fn tails(cases: &mut Cases) {
     group.write("cy", circle, Content::Leave);
     group.post("olga", Content::PauseInvite { key: id("invite"), is_paused: true });
     group.post("olga", Content::RateInvite { key: id("invite"), per_minute: Some(9) });
-    let switches = [Rule::ReadOnly, Rule::NoCircles, Rule::Closed].map(|rule| rule(true));
+    let switches =
+        [Rule::ReadOnly, Rule::NoCircles, Rule::Closed, Rule::Locked].map(|rule| rule(true));
     for rule in [Rule::SlowS(30), Rule::Guarded(false)].into_iter().chain(switches) {
         group.post("olga", rule.into());
     }

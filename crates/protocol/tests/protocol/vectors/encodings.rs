@@ -226,6 +226,7 @@ fn contents(group: &Authority) -> Vec<Content> {
         Rule::Guarded(false).into(),
         Rule::Heir(Some(user)).into(),
         Rule::Closed(true).into(),
+        Rule::Locked(true).into(),
         Content::PassOwnership { user, record },
         Content::Removal { user },
         Content::Expire { before: u64::MAX, retention_s: 30 },
@@ -288,7 +289,17 @@ pub fn all() -> Value {
     let gated = |(is_paused, per_minute)| Invite { gate: Gate { is_paused, per_minute }, ..link };
     let by_rules = {
         use Refusal::*;
-        [ReadOnly, SlowMode(30), NoCircles, Guarded, InvitePaused, InviteBusy(9), GroupClosed]
+        [
+            ReadOnly,
+            SlowMode(30),
+            NoCircles,
+            Guarded,
+            InvitePaused,
+            InviteBusy(9),
+            GroupClosed,
+            Inherited,
+            Locked,
+        ]
     };
     let valid = [
         valid("Content", contents(&group)),

@@ -25,7 +25,7 @@ fn purge(range: std::ops::Range<u64>) -> Content {
 
 /// A purge brings a checkpoint, so that what counts is history and not the log.
 pub async fn checkpoint(scene: &Scene) {
-    scene.owner.write(scene.stream, purge(0..1)).await.unwrap();
+    scene.owner.write(scene.stream, purge(1..2)).await.unwrap();
     sleep(seconds(30)).await;
 }
 
@@ -39,7 +39,7 @@ fn a_member_who_writes_without_end_fills_only_their_groups_share() {
         let (long, mut last) = ("x".repeat(60_000), 0);
         for _ in 0..8 {
             // A purge brings a checkpoint, so that what counts is history and not the log.
-            scene.owner.write(stream, purge(0..1)).await.unwrap();
+            scene.owner.write(stream, purge(1..2)).await.unwrap();
             sleep(seconds(30)).await;
             while let Ok(receipt) = pest.group.send_text(stream, &long).await {
                 last = receipt.position();
@@ -78,7 +78,7 @@ fn a_member_who_changes_their_name_without_end_leaves_other_groups_room() {
         for _ in 0..16 {
             join_all((0..1024).map(|_| pest.group.write(scene.stream, rename.clone()))).await;
             // A purge brings a checkpoint, so that what counts is history and not the log.
-            scene.owner.purge(scene.stream, Vec::from_iter(Some(0..1))).await.unwrap();
+            scene.owner.purge(scene.stream, Vec::from_iter(Some(1..2))).await.unwrap();
             sleep(seconds(30)).await;
         }
         let end = scene.owner.ban(scene.stream, pest.id).await.unwrap().position();

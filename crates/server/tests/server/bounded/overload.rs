@@ -91,7 +91,7 @@ fn a_reader_who_stops_reading_holds_nobody_up_and_resumes_with_no_gap() {
             assert!(began.elapsed() < ms(60));
             sleep(ms(500)).await;
         }
-        scene.owner.purge(scene.stream, vec![0..1, 900..910]).await.unwrap();
+        scene.owner.purge(scene.stream, vec![1..2, 900..910]).await.unwrap();
         for session in &mut asleep {
             let start = session.follower(scene.stream).unwrap().head().position + 1;
             let tail =

@@ -16,7 +16,7 @@ async fn flood(scene: &Scene) -> usize {
             taken += 1;
         }
         // A purge brings a checkpoint, so that what counts is history and not the log.
-        scene.owner.purge(scene.stream, Vec::from_iter(Some(0..1))).await.unwrap();
+        scene.owner.purge(scene.stream, Vec::from_iter(Some(1..2))).await.unwrap();
         sleep(seconds(30)).await;
         if taken == before {
             return taken;

@@ -115,7 +115,7 @@ fn a_block_that_the_authority_no_longer_reads_for_a_home_still_obeys_a_purge() {
         assert_eq!(is_shown().await, [true; 6]);
         assert_eq!(meter.times_sent(home.key(), "PURGED"), 1);
         assert_eq!(meter.calls(is_read).len(), 6);
-        let ranges = vec![0..1, position..position + 1];
+        let ranges = vec![1..2, position..position + 1];
         scene
             .owner
             .write(scene.stream, guildhall_protocol::Content::Purge { ranges })

@@ -138,7 +138,7 @@ fn nothing_done_to_an_old_message_shows_it_to_a_newcomer() {
         scene.owner.set(scene.stream, pin).await.unwrap();
         scene.say(&format!("in reply to {kept}")).await;
         scene.owner.retract(scene.stream, retracted).await.unwrap();
-        scene.owner.purge(scene.stream, vec![0..1, purged..purged + 1]).await.unwrap();
+        scene.owner.purge(scene.stream, vec![1..2, purged..purged + 1]).await.unwrap();
         let second = scene.hand_off("second").await;
         let last = scene.say("the end").await;
         for (user, session) in newcomers.iter().zip(&mut sessions) {

@@ -244,7 +244,7 @@ fn the_largest_messages_pass_through_tails_pages_a_refill_and_a_handoff() {
             let events = reach(session, scene.stream, last).await;
             assert_eq!(texts(&delivered(&events, scene.stream)), vec![body.clone(); 150]);
         }
-        scene.owner.purge(scene.stream, vec![0..1, 1..2]).await.unwrap();
+        scene.owner.purge(scene.stream, Vec::from_iter(Some(0..2))).await.unwrap();
         sleep(seconds(30)).await;
         let follower = (scene.first.leader() + 1) % 3;
         scene.first.crash(follower);

@@ -72,7 +72,7 @@ fn a_circle_that_a_member_emptied_counts_against_them_while_it_is_kept() {
         // Neither a rejoin nor a restart clears it.
         member.group.leave(scene.stream).await.unwrap();
         scene.join(&member).await;
-        scene.owner.purge(scene.stream, vec![0..1, 1..2]).await.unwrap();
+        scene.owner.purge(scene.stream, Vec::from_iter(Some(0..2))).await.unwrap();
         sleep(seconds(30)).await;
         scene.first.crash_all();
         scene.first.start_all().await;

@@ -163,7 +163,7 @@ fn a_home_cannot_follow_a_stream_past_its_last_readers_removal() {
             }
 
             // A purge keeps the removal inside a batch, with what comes after it.
-            let purge = Content::Purge { ranges: vec![0..1, start + 1..start + 2] };
+            let purge = Content::Purge { ranges: vec![1..2, start + 1..start + 2] };
             let contents = [text("oops"), Content::Kick { user: user.id }, text("SECRET")];
             let contents = contents.into_iter().chain(is_purged.then_some(purge));
             let entries = contents.map(|content| direct.entry(&owner, circle, content));

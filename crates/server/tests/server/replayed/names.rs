@@ -71,3 +71,19 @@ fn no_purge_leaves_an_application_key_unsaid() {
         assert!(owner.snapshot().await.unwrap().streams()[0].settings().keys.keys().eq(["mended"]));
     });
 }
+
+#[test]
+fn an_owners_purge_of_the_first_position_leaves_the_groups_name() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let purge = || scene.owner.purge(scene.stream, Vec::from_iter(Some(0..1)));
+        assert_eq!(purge().await.map(drop), Err(guildhall_protocol::Refusal::NotAllowed.into()));
+        assert_ne!(scene.owner.snapshot().await.unwrap().streams()[0].settings().name, "");
+        scene
+            .owner
+            .set(scene.stream, guildhall_protocol::Setting::Name("New".into()))
+            .await
+            .unwrap();
+        purge().await.unwrap();
+    });
+}

@@ -2,9 +2,10 @@
 
 use guildhall_client::{Error, Event, View};
 use guildhall_protocol::limits::DEADLINE_S_MAX;
-use guildhall_protocol::{Content, Policy, Refusal, Role};
+use guildhall_protocol::{Content, Policy, Refusal, Role, Rule, Setting};
 
 use crate::harness::*;
+use crate::stage::{DAY_S, boot_with_clocks};
 
 const EMPTY_CIRCLES_GO: Duration = seconds(DEADLINE_S_MAX as u64 + 60);
 
@@ -81,4 +82,47 @@ fn a_moderator_cannot_inherit_a_circle_by_kicking_its_owner() {
         thief.group.leave(circle).await.unwrap();
         kick().await.unwrap();
     });
+}
+
+#[test]
+fn a_moderators_kick_gives_nobody_the_right_to_erase_a_circle_for_thirty_days() {
+    for is_named in [false, true] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let (thief, member, heir) =
+                (scene.member().await, scene.member().await, scene.member().await);
+            scene.owner.set_role(scene.stream, thief.id, Role::Moderator).await.unwrap();
+            let circle = member.group.create_circle("team", Policy::Full).await.unwrap();
+            let old = member.group.send_text(circle, "PRECIOUS").await.unwrap().position();
+            let link = member.group.invite(&[circle], HOUR, None).await.unwrap();
+            heir.group.join(&link, &View::default()).await.unwrap();
+            if is_named {
+                member.group.write(circle, Rule::Heir(Some(heir.id)).into()).await.unwrap();
+            }
+            thief.group.write(scene.stream, Content::Kick { user: member.id }).await.unwrap();
+            let second = scene.hand_off("second").await;
+            let wait_until = async |days| {
+                boot_with_clocks(&second, days * DAY_S).await;
+                let today = scene.wire(None).now() + (days * DAY_S) as u32;
+                second.server(0).confirm_time(today).await.unwrap();
+                sleep(seconds(10)).await;
+                heir.group.snapshot().await.unwrap();
+            };
+            let purge = async |start| {
+                heir.group.purge(circle, Vec::from_iter(Some(start..start + 1))).await.map(drop)
+            };
+            let erasures = async || {
+                let retention = heir.group.set(circle, Setting::RetentionS(Some(60))).await;
+                [retention.map(drop), purge(old).await]
+            };
+            wait_until(29).await;
+            purge(heir.group.send_text(circle, "spam").await.unwrap().position()).await.unwrap();
+            if !is_named {
+                assert_eq!(erasures().await, [(); 2].map(|()| Err(Refusal::Inherited.into())));
+                assert_eq!(texts(&history(&heir.group, circle).await), ["PRECIOUS"]);
+                wait_until(31).await;
+            }
+            assert_eq!(erasures().await, [Ok(()), Ok(())]);
+        });
+    }
 }

@@ -177,7 +177,7 @@ async fn said(scene: &Scene) -> Vec<String> {
 }
 
 #[test]
-fn three_clocks_that_start_days_ahead_purge_nothing_until_a_witness_agrees() {
+fn three_clocks_that_start_days_ahead_purge_nothing_although_a_witness_agrees() {
     run(async {
         let (scene, home) = with_witness(1).await;
         restart_six_days_on(&scene).await;
@@ -188,13 +188,15 @@ fn three_clocks_that_start_days_ahead_purge_nothing_until_a_witness_agrees() {
         home.each(|node| node.set_clock_offset((6 * DAY_S).into()));
         home.start_all().await;
         sleep(crate::stage::LEAP_WAIT + seconds(60)).await;
-        assert_eq!(said(&scene).await, [""; 0]);
-        assert!(scene.first.statuses().iter().all(|it| it.logs[0].unconfirmed_outage_s == 0));
+        assert_eq!(said(&scene).await, ["kept"]);
+        for log in scene.first.statuses().iter().map(|it| &it.logs[0]) {
+            assert!(log.unconfirmed_time.is_none() && log.unconfirmed_outage_s >= 6 * DAY_S - 600);
+        }
     });
 }
 
 #[test]
-fn or_until_the_operator_does() {
+fn three_clocks_that_start_days_ahead_purge_once_the_operator_agrees() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
         restart_six_days_on(&scene).await;

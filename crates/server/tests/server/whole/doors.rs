@@ -8,7 +8,7 @@ use crate::harness::*;
 use crate::saved::standbys::Guarded;
 
 /// How many streams `user` is in, after a try at `link`.
-async fn streams_after(user: &User, link: &InviteLink) -> usize {
+pub async fn streams_after(user: &User, link: &InviteLink) -> usize {
     let _ = user.group.join(link, &View::default()).await;
     match user.group.snapshot().await {
         Err(Error::NotMember) => 0,

@@ -1,7 +1,7 @@
 //! A leave that had no answer does not undo what its user decided later on another device.
 
 use guildhall_client::{Options, View};
-use guildhall_protocol::{Content, Policy};
+use guildhall_protocol::{Content, Policy, Refusal};
 
 use crate::harness::*;
 
@@ -27,4 +27,48 @@ fn a_leave_with_no_answer_cannot_land_after_a_join_on_another_device() {
             assert!(!is_in().await);
         });
     }
+}
+
+#[test]
+fn a_leave_that_finds_nobody_outdates_an_earlier_join_from_any_device() {
+    for is_circle in [false, true] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let (user, stream) = match is_circle {
+                true => (scene.member().await, scene.circle(&[]).await),
+                false => (scene.user(), scene.stream),
+            };
+            let link = scene.owner.invite(&[stream], HOUR, None).await.unwrap();
+            let join =
+                Content::join(link.group, stream, &link.invites[0].1, user.id, <_>::default());
+            let late = scene.wire(None).entry(&user.key, stream, join);
+            user.group.leave(stream).await.unwrap_err();
+            let _second = scene.hand_off("second").await;
+            let verdicts = scene.owner.submit(vec![late]).await.unwrap();
+            assert_eq!(verdicts.results()[0].err(), Some(Refusal::WrongTurn(0)));
+
+            user.group.leave(stream).await.unwrap_err();
+            let session = user.group.join(&link, &<_>::default()).await.unwrap();
+            assert!(session.snapshot().stream(stream).is_some());
+        });
+    }
+}
+
+#[test]
+fn strangers_who_leave_share_one_allowance() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let leave = async |number: u32| {
+            let stranger = key_of(&format!("stranger {number}"));
+            let entry = scene.wire(None).entry(&stranger, scene.stream, Content::Leave);
+            scene.owner.submit(vec![entry]).await.unwrap().results()[0].err()
+        };
+        for number in 0..256 {
+            assert_eq!(leave(number).await, Some(Refusal::NotMember));
+        }
+        assert_eq!(leave(256).await, Some(Refusal::Unsettled));
+        scene.member().await;
+        sleep(seconds(125)).await;
+        assert_eq!(leave(257).await, Some(Refusal::NotMember));
+    });
 }

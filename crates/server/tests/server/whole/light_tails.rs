@@ -68,7 +68,7 @@ fn a_message_a_purge_a_setting_and_the_readers_removal_are_not_held_back() {
         for home in [None, Some(&home)] {
             let (user, mut session) = reader(&scene, home, TailMode::Messages).await;
             let (lurker, mut heads) = reader(&scene, home, TailMode::Heads).await;
-            let purge = Content::Purge { ranges: vec![0..1, 1..2] };
+            let purge = Content::Purge { ranges: Vec::from_iter(Some(0..2)) };
             let kick = Content::Kick { user: user.id };
             for content in
                 [text("hello"), purge, Content::Set(Setting::KeysOpen(home.is_none())), kick]

@@ -23,6 +23,7 @@ pub mod skips;
 pub mod spoilt_requests;
 pub mod spot_checks;
 pub mod stated_limits;
+mod stopped_links;
 pub mod thin_answers;
 mod told_losses;
 pub mod warrants;

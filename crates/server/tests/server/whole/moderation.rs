@@ -1,7 +1,7 @@
 //! Rules where replicas, or circles, must not differ.
 
 use guildhall_client::Error;
-use guildhall_protocol::{Content, Policy, Profile, Refusal, Rule, StreamId};
+use guildhall_protocol::{Content, Policy, Profile, Refusal, Role, Rule, StreamId};
 
 use crate::harness::*;
 
@@ -48,6 +48,7 @@ fn no_rule_tells_an_outsider_that_a_circle_exists() {
         for (stream, rule) in [
             (circle, Rule::ReadOnly(true).into()),
             (circle, Content::PauseInvite { key, is_paused: true }),
+            (scene.stream, Rule::Locked(true).into()),
             (scene.stream, Rule::Closed(true).into()),
         ] {
             owner.write(stream, rule).await.unwrap();
@@ -66,5 +67,44 @@ fn no_rule_tells_an_outsider_that_a_circle_exists() {
                 assert_eq!(answers(circle).await, answers(StreamId([9; 32])).await);
             }
         }
+    });
+}
+
+#[test]
+fn a_lockdown_holds_in_every_stream_for_all_but_the_groups_moderators_also_after_a_handoff() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let [moderator, raider] = [scene.member().await, scene.member().await];
+        scene.owner.set_role(scene.stream, moderator.id, Role::Moderator).await.unwrap();
+        let (shared, group) = (scene.circle(&[&moderator, &raider]).await, &raider.group);
+        let own = group.create_circle("den", Policy::Full).await.unwrap();
+        let channel = scene.owner.create_channel("general", Policy::Full).await.unwrap();
+        let lock =
+            async |is_on| moderator.group.write(scene.stream, Rule::Locked(is_on).into()).await;
+        assert_eq!(
+            group.write(own, Rule::Locked(true).into()).await.map(drop),
+            Err(Refusal::Misplaced.into())
+        );
+        lock(true).await.unwrap();
+        let _second = scene.hand_off("second").await;
+
+        let locked = Err(Refusal::Locked.into());
+        for stream in [scene.stream, shared, own, channel] {
+            assert_eq!(group.send_text(stream, "spam").await.map(drop), locked);
+        }
+        assert_eq!(group.create_circle("more", Policy::Full).await.map(drop), locked);
+        assert_eq!(group.write(own, Content::Offer { user: moderator.id }).await.map(drop), locked);
+        assert_eq!(
+            group.write(scene.stream, Content::SetName("spam".into())).await.map(drop),
+            locked
+        );
+        assert_eq!(scene.user().group.join(&scene.link, &<_>::default()).await.map(drop), locked);
+        moderator.group.send_text(shared, "hold on").await.unwrap();
+        moderator.group.send_text(channel, "hold on").await.unwrap();
+        group.leave(shared).await.unwrap();
+
+        lock(false).await.unwrap();
+        group.send_text(own, "sorry").await.unwrap();
+        scene.audit().await;
     });
 }

@@ -34,7 +34,7 @@ fn paging_crosses_long_runs_of_withheld_slots_with_many_reasons() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
         let last = scene.chatter(1200).await;
-        scene.owner.purge(scene.stream, vec![0..1, 2..1000]).await.unwrap();
+        scene.owner.purge(scene.stream, vec![1..2, 2..1000]).await.unwrap();
         for position in 1000..1100 {
             scene.owner.retract(scene.stream, position).await.unwrap();
         }

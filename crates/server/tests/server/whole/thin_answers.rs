@@ -153,7 +153,7 @@ fn a_purge_that_has_yet_to_reach_the_home_is_obeyed() {
         let (home, _session, _) = lagging(&scene, ms(120), Arc::default()).await;
         let position = scene.say("PURGED").await;
         sleep(seconds(2)).await;
-        let ranges = vec![0..1, position..position + 1];
+        let ranges = vec![1..2, position..position + 1];
         scene.owner.write(scene.stream, Content::Purge { ranges }).await.unwrap();
         let user = scene.resident(&home).await;
         assert!(scene.join(&user).await.is_via_home());
@@ -266,7 +266,7 @@ fn a_member_who_comes_back_is_sent_what_the_home_followed_meanwhile_unless_a_pur
             if is_purged {
                 scene
                     .owner
-                    .purge(scene.stream, vec![0..1, position + 1..position + 2])
+                    .purge(scene.stream, vec![1..2, position + 1..position + 2])
                     .await
                     .unwrap();
             }
