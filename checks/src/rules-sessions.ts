@@ -42,7 +42,8 @@ export const OPENING_RULES = {
         (it) => it.position <= values.position && it.entry?.deed.kind === "Seal",
       );
       const latest = slot ? { position: slot.position, id: slot.id } : null;
-      const allowed = !stream?.isCircle ? [latest] : isNewcomer ? [null] : [null, latest];
+      const due = latest && latest.position >= values.floor ? latest : null;
+      const allowed = !stream?.isCircle ? [due] : isNewcomer ? [null] : [null, due];
       expect(
         allowed.some((seal) => equal(seal, values.seal)),
         { values, latest },

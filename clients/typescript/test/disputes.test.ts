@@ -46,32 +46,33 @@ for (const [lost, kept] of [
   });
 }
 
-/** A member who was shown a circle before the handoff, and is then shown its creation with this `deadline`. */
-async function shownCreation(deadline: number) {
+/** A member who was shown a circle before the handoff, and is then shown its creation for this `tenure`, dated far ahead. */
+async function shownCreation(tenure: number | null) {
   const forger = new Forger();
   const [group, profile] = [forger.group(), { name: "", home: null }];
-  const entry = { ...forger.wide.sign(puppet, { kind: "Create", name: "", history: "Full", profile }), deadline };
+  const draft = forger.wide.sign(puppet, { kind: "Create", name: "", history: "Full", profile });
+  const entry = { ...draft, deadline: 3600, annex: { ...draft.annex, turn: tenure } };
   const id = idOf(group.id, entry);
   forger.streams[1] = circleOf(id, 0, 3);
   await group.snapshot();
   forger.streams[1] = circleOf(id, 1, 2);
   forger.handOff();
-  const seal = forger.wide.slots.at(-1);
-  assert.ok(seal?.kind === "Full");
-  forger.endings.set(id, entry).set(group.id, seal.entry);
+  forger.endings.set(id, entry);
   return { group, id };
 }
 
 test("a circle that was created after a tenure's end is read, whatever that tenure showed of it", async () => {
-  const { group, id } = await shownCreation(301);
+  const { group, id } = await shownCreation(1);
   await assert.rejects(group.snapshot(), Forked);
   assert.deepEqual((await group.snapshot()).disputed, []);
   assert.equal((await group.read(id, { kind: "Before", end: 99n, count: 9 })).page.length, 3);
 });
 
 test("a creation that the former tenure can have committed ends no dispute", async () => {
-  const { group, id } = await shownCreation(300);
-  assert.deepEqual((await group.snapshot()).disputed, [id]);
+  for (const tenure of [0, null]) {
+    const { group, id } = await shownCreation(tenure);
+    assert.deepEqual((await group.snapshot()).disputed, [id]);
+  }
 });
 
 test("a false history that is given up is told also beside a dispute", async () => {

@@ -74,10 +74,10 @@ test("a seal that is set on another tree shows nothing against its signer", limi
   };
   const sealOf = async () => ({ seal: null, creation: null });
   assert.equal(
-    (await sealWithout(falsified(former), { readAt, sealOf, endOf: sealOf }))?.position,
+    (await sealWithout(falsified(former), { readAt, sealOf }))?.position,
     former.position + 2n,
   );
-  assert.equal(await sealWithout(former, { readAt: rebuilt, sealOf, endOf: sealOf }), null);
+  assert.equal(await sealWithout(former, { readAt: rebuilt, sealOf }), null);
 });
 
 test(

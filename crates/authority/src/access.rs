@@ -223,7 +223,7 @@ impl Grant {
             seal: state
                 .settings
                 .seal
-                .filter(|_| with_seal)
+                .filter(|seal| with_seal && *seal >= self.floor)
                 .map(|seal| reader.landmark(seal))
                 .transpose()?,
             known: known.map(|known| reader.inclusion(known)).transpose()?,
@@ -272,9 +272,14 @@ impl Grant {
         Ok(StreamSnapshot { membership, ..self.page(archive, want, page_bytes, &[])?.0 })
     }
 
-    /// The entry that ended `tenure`, or else the creation of a circle that began after it. Its commit,
-    /// with the state of that time, may be below the floor.
-    pub fn seal(&self, archive: &Archive, tenure: u32) -> Result<Option<Entry>, ReadError> {
+    /// The entry that ended `tenure`, or else the creation of a circle that began after it. One from
+    /// below the floor shows how long the stream was, so it is only for one who `has_head` of that tenure's.
+    pub fn seal(
+        &self,
+        archive: &Archive,
+        tenure: u32,
+        has_head: bool,
+    ) -> Result<Option<Entry>, ReadError> {
         let reader = Reader::new(&self.stream, archive, Reach::Bulk);
         let Some(seal) = reader.seal_of(tenure)? else {
             if !self.due.shows_creation() || tenure >= self.stream.tip().tenure() {
@@ -285,6 +290,9 @@ impl Grant {
                 .entry()
                 .map(|it| it.stripped().unwrap_or_else(|| it.clone())));
         };
+        if seal < self.floor && !has_head {
+            return Ok(None);
+        }
         Ok(reader.slot(seal)?.entry().cloned())
     }
 

@@ -281,8 +281,14 @@ impl LocalTenure {
                 let offers = vec![Verdict::Offers(cut.offers(user, after))];
                 Frame::Verdicts(cut.sign(Some(claim.digest), Vec::new(), offers)).to_bytes()
             }
-            Operation::Seal { stream, tenure } => {
-                let seal = grant(stream)?.seal(&self.shard().state.archive, tenure)?;
+            Operation::Seal { stream, tenure, ref shown } => {
+                let has_head = shown.as_ref().is_some_and(|it| {
+                    it.value.tenure == tenure
+                        && it.value.commits().any(|head| head.stream == stream)
+                        && guildhall_protocol::verify::check_statement(&cut.group.tenure.chain, it)
+                            .is_ok()
+                });
+                let seal = grant(stream)?.seal(&self.shard().state.archive, tenure, has_head)?;
                 let verdicts = vec![Verdict::Seal(seal.map(Box::new))];
                 Frame::Verdicts(cut.sign(Some(claim.digest), Vec::new(), verdicts)).to_bytes()
             }

@@ -9,7 +9,7 @@ use crate::{Cover, Entry, FORMAT_3, Signer};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Annex {
     /// What the entry is signed for: the author's [turn](crate::State::turn) if the content
-    /// [takes one](crate::Content::takes_turn), and else perhaps an [epoch](Entry::epoch).
+    /// [takes one](crate::Content::takes_turn), and else perhaps an [epoch](Entry::epoch) or a [tenure](Entry::first_tenure).
     pub turn: Option<u32>,
     /// One for each of the content's names and topics, absent where that is empty.
     #[serde(deserialize_with = "crate::bounded::list::<2, _, _>")]

@@ -226,6 +226,8 @@ impl State {
                     false => entry.circle(tip.group()) == tip.stream(),
                 };
                 require(entitled && place.position == 0, Refusal::NoAccess)?;
+                let is_own = entry.first_tenure().is_none_or(|it| it == place.tenure.number);
+                require(is_own, Refusal::StaleChain)?;
                 profile_fits(profile)
             }
             Content::Join { invite, profile, .. } => {

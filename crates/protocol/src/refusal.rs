@@ -49,7 +49,7 @@ pub enum Refusal {
     #[error("that server is not your home in this group")]
     WrongHome,
     /// The order or owner change does not follow the chain's last record, or the entry is signed
-    /// for another [epoch](crate::Entry::epoch).
+    /// for another [epoch](crate::Entry::epoch) or [tenure](crate::Entry::first_tenure).
     #[error("the authority chain has moved on; fetch it and try again")]
     StaleChain,
     /// Handoffs run one at a time, and ownership stays put during one.

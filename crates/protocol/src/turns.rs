@@ -5,7 +5,8 @@
 //! at any other. So of all that a user has signed for one turn at most one lands, whatever the
 //! clocks say and however long a relay keeps the rest.
 //!
-//! Any other entry may name the group's epoch instead, which ends with each declared loss.
+//! A circle's creation may name the tenure that is to commit it. Any other entry may name the group's
+//! epoch, which ends with each declared loss.
 
 use serde::{Deserialize, Serialize};
 
@@ -48,7 +49,14 @@ impl Entry {
     /// The [epoch](Chain::epoch) that it is signed for. No other takes it, so it cannot land ahead
     /// of an earlier entry that a loss has taken without its author knowing.
     pub fn epoch(&self) -> Option<u32> {
-        self.annex.turn.filter(|_| !self.content.takes_turn())
+        self.annex.turn.filter(|_| !self.content.takes_turn() && self.first_tenure().is_none())
+    }
+
+    /// The only tenure that takes this creation. A circle's id covers it, so it shows that no earlier
+    /// tenure has had the circle, whatever any date says.
+    pub fn first_tenure(&self) -> Option<u32> {
+        let is_creation = matches!(self.content, Content::Create { .. });
+        self.annex.turn.filter(|_| is_creation && self.version >= crate::FORMAT_4)
     }
 }
 

@@ -19,6 +19,7 @@ import { retraction } from "./retraction.js";
 import { type Roster, rosterOf } from "./roster.js";
 import type { GroupParts } from "./session.js";
 import { never } from "./timing.js";
+import { CORRECTIONS_MAX } from "./writer.js";
 
 export interface InviteOptions {
   /** The default is 7 days. */
@@ -74,11 +75,14 @@ export abstract class MemberCalls {
 
   /** Creates a circle that the user owns, and gives its id. */
   async createCircle(this: Group, name: string, history: Policy = "SinceJoin"): Promise<Hash> {
-    const { entry } = await this.sign(ZERO, { kind: "Create", name, history, profile: { name: "", home: null } });
-    const creation = { stream: circleOf(this.id, entry), entry };
-    const [result] = await this.submit([creation]);
-    if (typeof result === "string") throw errorForEntry(creation, result);
-    return creation.stream;
+    for (let corrections = 0; ; corrections++) {
+      const { entry } = await this.sign(ZERO, { kind: "Create", name, history, profile: { name: "", home: null } });
+      const creation = { stream: circleOf(this.id, entry), entry };
+      const [result] = await this.submit([creation]);
+      if (typeof result !== "string") return creation.stream;
+      // It has met a handoff, and only the tenure that it names takes it.
+      if (result !== "StaleChain" || corrections === CORRECTIONS_MAX) throw errorForEntry(creation, result);
+    }
   }
 
   /** Publishes an invite to each of `streams`, and gives one link that holds them all. */

@@ -468,16 +468,16 @@ export class GroupReader {
     const earlier = [...this.heads.values(), ...ledger.receipts.all()].filter(isEarlier);
     earlier.sort((one, other) => Number(one.position - other.position));
     const found: Forked[] = error instanceof Forked ? [error] : [];
-    const endingOf = (stream: Hash) => async (tenure: number) => {
-      const { value, hangUp } = await this.requester.ask({ kind: "Seal", stream, tenure }, verifySeal, { signal });
+    const sealOf = async ({ stream, tenure, statement }: Held) => {
+      const operation = { kind: "Seal", stream, tenure, shown: statement ?? null } as const;
+      const { value, hangUp } = await this.requester.ask(operation, verifySeal, { signal });
       hangUp();
       return value.answer;
     };
     for (const stream of new Set(earlier.map(({ stream }) => stream))) {
       const history: History = {
         readAt: (start) => reader.readPage(stream, { kind: "From", start, count: 1 }, signal),
-        sealOf: endingOf(stream),
-        endOf: endingOf(chain.group),
+        sealOf,
       };
       let position = 0n;
       try {

@@ -30,10 +30,8 @@ export function isAboutHeads(error: unknown): boolean {
 /** One stream as the authority tells it now. Each answer is held to those before it. */
 export interface History {
   readAt(position: bigint): Promise<StreamView>;
-  /** Also from below the reader's floor. */
-  sealOf(tenure: number): Promise<Ending>;
-  /** That of the group-wide stream. */
-  endOf(tenure: number): Promise<Ending>;
+  /** That of the tenure that signed `old`, also from below the reader's floor. */
+  sealOf(old: Held): Promise<Ending>;
 }
 
 /** The authority's history lacks a head, and by its word the tenure that signed that head never sealed the stream. */
@@ -43,7 +41,7 @@ export class Unsealed extends Error {}
  * The seal of the tenure that signed `old`, if the authority's history is proven to be the sealed one and lacks it.
  * A circle that was created after that tenure's end counts as sealed at 0. Throws `Unsealed` for any other with no seal.
  */
-export async function sealWithout(old: Held, { readAt, sealOf, endOf }: History): Promise<Seal | null> {
+export async function sealWithout(old: Held, { readAt, sealOf }: History): Promise<Seal | null> {
   const { state, storedMember: member, page } = await readAt(old.position);
   if (old.position < member.floor || page.some(({ id }) => id === old.id)) return null;
   const commitAt = async (start: bigint) => (await readAt(start)).page.find(({ index }) => index === start);
@@ -56,9 +54,8 @@ export async function sealWithout(old: Held, { readAt, sealOf, endOf }: History)
     else low = middle + 1n;
   }
   if (low === member.floor) {
-    const { seal: below, creation } = await sealOf(old.tenure);
-    const end = creation && (await endOf(old.tenure)).seal?.entry;
-    if (creation && end && postdates(creation, end)) return { stream: old.stream, position: 0n, entry: null };
+    const { seal: below, creation } = await sealOf(old);
+    if (creation && postdates(creation, old.tenure)) return { stream: old.stream, position: 0n, entry: null };
     if (!below || below.position >= member.floor) throw new Unsealed();
     return below;
   }

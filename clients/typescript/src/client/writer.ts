@@ -176,6 +176,8 @@ export class Writer {
     // A new home gets no snapshot until the profile names it.
     const probe = (signal: AbortSignal) => (takesTurn(content) ? requester.learnTime(signal) : reader.probe(signal));
     if (!requester.time.isKnown) await this.timing.untilDone(() => (requester.time.isKnown ? null : probe), never());
+    if (content.kind === "Create" && stream !== this.parts.directory.group)
+      return requester.signEntry(stream, content, requester.chain?.current.number ?? null);
     if (!takesTurn(content))
       return requester.signEntry(stream, content, namesEpoch ? (requester.chain?.epoch ?? null) : null);
     // One that is refused at any turn is signed for none.

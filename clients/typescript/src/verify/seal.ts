@@ -2,11 +2,10 @@ import { check } from "../lie.js";
 import { circleOf, entryDigest } from "../rules/entry.js";
 import { hash } from "../rules/hashes.js";
 import { signatureHolds } from "../rules/keys.js";
-import { LIMITS } from "../rules/limits.js";
 import type { Entry } from "../wire/entries.js";
 import type { Frame } from "../wire/frames.js";
 import type { Ask } from "../wire/requests.js";
-import type { Hash } from "../wire/state.js";
+import { FORMAT_4, type Hash } from "../wire/state.js";
 import type { Chain } from "./chain.js";
 import { type Answer, verifyAnswers } from "./statement.js";
 import { type Verified, verified } from "./verified.js";
@@ -24,9 +23,9 @@ export interface Ending {
   readonly creation: Entry | null;
 }
 
-/** Whether the deadline is too far off for any commit up to the group-wide `seal`, whose own is not before its time. */
-export function postdates({ deadline }: Entry, seal: Entry): boolean {
-  return deadline > seal.deadline + LIMITS.deadlineS;
+/** Whether a circle's creation names a later tenure than `tenure`, which thus never had the circle. */
+export function postdates({ version, annex }: Entry, tenure: number): boolean {
+  return version >= FORMAT_4 && (annex.turn ?? -1) > tenure;
 }
 
 export function verifySeal(chain: Chain, ask: Ask, frame: Frame): Verified<Answer & Ending> {

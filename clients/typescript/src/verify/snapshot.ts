@@ -156,7 +156,8 @@ export async function verifySnapshot(
     const first = returns.get(tip.stream);
     check(first === undefined || (member.floor <= first && first < member.joined), "Membership");
     const needsSeal = isOpen && (tip.stream === chain.group || (want?.known ?? null) !== null);
-    const seal = needsSeal ? checkSeal(chain, linker, tip, claimed) : null;
+    const isBelowFloor = (claimed.settings.seal ?? member.floor) < member.floor;
+    const seal = needsSeal && !isBelowFloor ? checkSeal(chain, linker, tip, claimed) : null;
     checkDescent(tip, member, claimed, held.get(tip.stream));
     const page = commits ?? (claimed.page ? linker.span(tip, claimed.page.span, claimed.page.skips, passesPurges) : []);
     const sent = [...page];

@@ -79,7 +79,7 @@ export const Operation = variants({
   Heads: {},
   Offers: { after: Hash },
   Homes: {},
-  Seal: { stream: Hash, tenure: u32 },
+  Seal: { stream: Hash, tenure: u32, shown: option(signed(Statement)) },
   Own: { stream: Hash, from: u64 },
   Members: { want: Want, users: list(Key) },
   Check: { held: Hash, channels: list(Hash) },

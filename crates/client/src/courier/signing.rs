@@ -108,6 +108,10 @@ impl Courier<'_> {
                     Err(refusal) => Err(Status::Refused(refusal)),
                 });
             }
+            Content::Create { .. } if stream != group.id().stream() => {
+                entry.annex.turn = chain.map(|it| it.current().number);
+                return Ok(Ok(entry));
+            }
             content if content.tightens_history() => {
                 let size = group.read(stream, Window::NONE).await?.stream.tip().size();
                 entry = entry.not_before(size);
@@ -131,6 +135,9 @@ impl Courier<'_> {
             }
             (Refusal::WrongKey(_), _) if !item.landings.is_empty() => {
                 group.client().keyring().sign_entry(entry.clone(), group.id(), *stream) != *entry
+            }
+            (Refusal::StaleChain, Content::Create { .. }) => {
+                entry.first_tenure() != group.chain().map(|it| it.current().number)
             }
             (Refusal::StaleChain, _) => {
                 item.epoch().zip(group.chain()).is_some_and(|(own, it)| own != it.epoch())

@@ -88,13 +88,21 @@ impl Anchors {
         &self,
         chain: &Chain,
         statement: &Statement,
-        parts: &[StreamSnapshot],
+        (ask, parts): (&Ask, &[StreamSnapshot]),
     ) -> bool {
+        let is_open = matches!(ask.operation, Operation::Open(_));
         let mut ended =
             self.receipts.iter().filter(|old| old.statement.value.tenure < statement.tenure);
         ended.any(|old| {
-            part_for(old, statement, parts)
-                .is_some_and(|(_, part)| beyond_seal(chain, old, part).is_some())
+            part_for(old, statement, parts).is_some_and(|(_, part)| match part.seal {
+                Some(_) => beyond_seal(chain, old, part).is_some(),
+                // One from below the floor must be asked for.
+                None => {
+                    is_open
+                        && old.is_provable()
+                        && part.settings.seal.is_some_and(|seal| seal < old.head.position)
+                }
+            })
         })
     }
 
@@ -112,7 +120,7 @@ impl Anchors {
             Ok(_) if !self.receipts.is_empty() && self.beyond(&signed.value).next().is_some() => {
                 Err(Lie::Rollback)
             }
-            Ok(_) if self.has_receipt_beyond_seal(verifier.chain, &signed.value, parts) => {
+            Ok(_) if self.has_receipt_beyond_seal(verifier.chain, &signed.value, (ask, parts)) => {
                 Err(Lie::Fork)
             }
             checked => checked,

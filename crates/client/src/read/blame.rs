@@ -207,22 +207,22 @@ impl Inquiry<'_> {
         old: &SignedHead,
     ) -> Result<Option<(u64, Error)>, Error> {
         let tenure = self.chain.tenure(old.tenure()).ok_or_else(|| self.forked())?;
-        let Some(entry) = self.seal_entry(self.stream, tenure.number).await? else {
+        let Some(entry) = self.seal_entry(old).await? else {
             return Ok(None);
         };
         if let Content::Seal { position, .. } = entry.content {
             let is_before = position < floor.min(old.head.position);
             return Ok(is_before.then(|| (floor, self.beyond_seal(old, entry))));
         }
-        let end = self.seal_entry(self.reader.id().stream(), tenure.number).await?;
         let error = Error::Lied { server: tenure.server, lie: Lie::Fork };
-        Ok(end.filter(|seal| entry.postdates(seal)).map(|_| (floor, error)))
+        Ok((entry.first_tenure() > Some(tenure.number)).then_some((floor, error)))
     }
 
-    /// The seal by `tenure`, or else the circle's creation.
-    async fn seal_entry(&self, stream: StreamId, tenure: u32) -> Result<Option<Entry>, Error> {
+    /// The seal by the tenure that signed `old`, or else the circle's creation.
+    async fn seal_entry(&self, old: &SignedHead) -> Result<Option<Entry>, Error> {
+        let shown = old.is_provable().then(|| Box::new((*old.statement).clone()));
         let mut query = Query::new(
-            Operation::Seal { stream, tenure },
+            Operation::Seal { stream: self.stream, tenure: old.tenure(), shown },
             Routing::History,
             |verifier, ask, signed| verifier.seal_entry(ask, signed),
         );

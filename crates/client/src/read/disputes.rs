@@ -1,6 +1,6 @@
 //! Circles of which a former authority showed another history, with no seal to outrank it.
 //!
-//! Where the creation's deadline allows both, the circle may have begun just after the handoff, or the
+//! Unless its creation names a later tenure, the circle may have begun after the handoff, or the
 //! present authority may have erased its past and called it new. So the heads are kept and the circle is
 //! set aside, as if the user had left it. That is not stored: another run finds it out again.
 

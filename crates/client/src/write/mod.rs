@@ -55,8 +55,13 @@ impl Group {
             return Ok(Addressed { stream, entry });
         }
         if !content.takes_turn() {
-            let epoch = names_epoch.then(|| self.chain()).flatten().map(|it| it.epoch());
-            return Ok(self.sign_until(stream, content, deadline, epoch));
+            let named = self.chain().and_then(|chain| match content {
+                Content::Create { .. } => {
+                    (stream != self.id().stream()).then(|| chain.current().number)
+                }
+                _ => names_epoch.then(|| chain.epoch()),
+            });
+            return Ok(self.sign_until(stream, content, deadline, named));
         }
         // A leave must be later than a join that has outdated one, even within its second.
         let deadline =
@@ -198,9 +203,16 @@ impl Group {
     /// Creates a circle that the user owns.
     pub async fn create_circle(&self, name: &str, history: Policy) -> Result<StreamId, Error> {
         let content = Content::Create { name: name.into(), history, profile: Profile::default() };
-        let entry = self.sign(StreamId::ZERO, content).await?.entry;
-        let stream = entry.circle(self.id());
-        self.commit(Addressed { stream, entry }).await.map(|_| stream)
+        let mut corrections = 0..CORRECTIONS_MAX;
+        loop {
+            let entry = self.sign(StreamId::ZERO, content.clone()).await?.entry;
+            let stream = entry.circle(self.id());
+            match self.commit(Addressed { stream, entry }).await {
+                // It has met a handoff, and only the tenure that it names takes it.
+                Err(Error::Refused(Refusal::StaleChain)) if corrections.next().is_some() => {}
+                outcome => return outcome.map(|_| stream),
+            }
+        }
     }
 
     /// Withdraws the invite whose public half is `key`.

@@ -1,7 +1,6 @@
 //! A tenure's seal without the commit that holds it, and the circles that it cannot have sealed.
 
 use super::{Lie, Verifier, ensure};
-use crate::limits::DEADLINE_S_MAX;
 use crate::{Ask, Content, Entry, Operation, Signed, Statement, Tagged, Verdict};
 
 impl Verifier<'_> {
@@ -9,7 +8,7 @@ impl Verifier<'_> {
     /// That there is none is only the authority's, which may send the circle's creation instead.
     pub fn seal_entry(&self, ask: &Ask, signed: &Signed<Statement>) -> Result<Option<Entry>, Lie> {
         let Statement { heads, verdicts, .. } = self.answer(ask.digest(), signed)?;
-        let (&Operation::Seal { stream, tenure }, [], [Verdict::Seal(entry)]) =
+        let (&Operation::Seal { stream, tenure, .. }, [], [Verdict::Seal(entry)]) =
             (&ask.operation, &heads[..], &verdicts[..])
         else {
             return Err(Lie::Shape);
@@ -26,13 +25,5 @@ impl Verifier<'_> {
         };
         ensure(is_right, Lie::Seal)?;
         Ok(Some(entry.clone()))
-    }
-}
-
-impl Entry {
-    /// Whether its deadline is too far off for any commit up to the group-wide `seal`, whose own
-    /// deadline is at or after the group's time.
-    pub fn postdates(&self, seal: &Self) -> bool {
-        self.deadline > seal.deadline.saturating_add(DEADLINE_S_MAX)
     }
 }

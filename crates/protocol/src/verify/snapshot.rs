@@ -237,6 +237,7 @@ impl Verifier<'_> {
             }
             if matches!(ask.operation, Operation::Open(_))
                 && Want::needs_seal(want, stream.tip.is_group_wide())
+                && stream.settings.seal.is_none_or(|seal| seal >= stream.member.floor)
             {
                 stream.seal = self.seal(&stream, part, &mut claims)?;
             }

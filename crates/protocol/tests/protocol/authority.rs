@@ -449,7 +449,7 @@ impl Authority {
                 let rows = (from..held.size()).filter_map(own).collect();
                 return Frame::Verdicts(sign(vec![], vec![Verdict::Own(rows)]));
             }
-            &Operation::Seal { stream, tenure } => {
+            &Operation::Seal { stream, tenure, .. } => {
                 let Stream { headers, slots, .. } = &self.streams[&stream];
                 let at =
                     headers.iter().position(|it| it.class == Class::Seal && it.tenure == tenure);

@@ -20,7 +20,6 @@ mod leaving;
 mod leftovers;
 mod mistaken_words;
 mod mock_servers;
-mod old_seals;
 mod parted_handoffs;
 mod positions;
 mod purges;

@@ -84,6 +84,8 @@ async function fit(parts: GroupParts, stream: Hash, entry: Entry): Promise<Entry
     // Whoever is out of a stream cannot read whether their join is there, but its turn is over.
     if (["Join", "Accept"].includes(content.kind) && told > (entry.annex.turn ?? -1)) return { kind: "Lost" };
     turn = told;
+  } else if (content.kind === "Create" && stream !== parts.directory.group) {
+    turn = chain?.current.number ?? null;
   } else if (tightensHistory(content)) {
     const { state } = await reader.read(stream, newest(0), never());
     salt = salt.slice(0, 16) + saltNotBefore(state.tip.tree.size).slice(16);
@@ -95,6 +97,7 @@ async function fit(parts: GroupParts, stream: Hash, entry: Entry): Promise<Entry
 export function isStale(parts: GroupParts, { addressed, landings }: Item, refusal: Refusal): boolean {
   if (!addressed) return false;
   const [{ stream, entry }, { chain, losses }] = [addressed, parts.requester];
+  if (refusal === "StaleChain" && entry.content.kind === "Create") return entry.annex.turn !== chain?.current.number;
   if (refusal === "StaleChain") return epochOf(entry) !== null && epochOf(entry) !== chain?.epoch;
   if (refusal === "WrongKey")
     return landings.length > 0 && signed(parts, stream, entry).entry.signature !== entry.signature;

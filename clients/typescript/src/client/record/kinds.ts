@@ -24,5 +24,5 @@ export function mayNameEpoch(content: Content): boolean {
 
 /** The epoch that an entry is signed for. No other takes it. */
 export function epochOf({ content, annex }: Entry): number | null {
-  return takesTurn(content) ? null : annex.turn;
+  return takesTurn(content) || content.kind === "Create" ? null : annex.turn;
 }

@@ -164,7 +164,8 @@ fn seals(cases: &mut Cases) {
 
 fn seal_entries(cases: &mut Cases) {
     let group = handed_off();
-    let of = |stream, tenure| group.exchange("olga", Operation::Seal { stream, tenure });
+    let of =
+        |stream, tenure| group.exchange("olga", Operation::Seal { stream, tenure, shown: None });
     let base = of(group.main(), 0);
     cases.honest("seal entry: of an ended tenure", base.clone());
     cases.honest("seal entry: none yet", of(group.main(), 1));

@@ -57,7 +57,8 @@ pub fn every_read(stream: StreamId) -> Vec<Operation> {
     let messages = Want { window: Window::newest_messages(50), ..newest };
     let reads = [whole(stream), newest].map(Operation::Read);
     let lists = [MapName::Roster, MapName::Bans, MapName::Invites].map(list);
-    let others = [open(vec![whole(stream)], None), Operation::Seal { stream, tenure: 0 }];
+    let others =
+        [open(vec![whole(stream)], None), Operation::Seal { stream, tenure: 0, shown: None }];
     reads
         .into_iter()
         .chain(lists)

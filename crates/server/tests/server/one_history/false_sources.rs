@@ -413,25 +413,29 @@ fn a_copy_is_refused_if_it_has_a_card_that_its_home_has_not_signed() {
     }
 }
 
-/// A reader who is shown these two entries gives up the honest tenure's heads, and blames it.
+/// Readers would give up the heads of the honest tenures in between, and blame them.
 #[test]
-#[should_panic(expected = "K1311: an honest tenure's circle passes for a later one")]
-fn a_circle_that_is_dated_ahead_is_no_proof_against_the_tenure_that_served_it() {
+fn no_history_has_a_circle_that_names_a_later_tenure_and_no_date_stands_for_one() {
     run(async {
         let mut source = Source::new(0).await;
         source.time += 3600;
-        let created = source.commit("owner", StreamId::ZERO, creation());
+        let (group, owner, time) = (source.chain.group(), key_of("owner"), source.time);
+        let [own, later] = [0, 2].map(|tenure| {
+            let mut entry = Entry::unsigned(&owner, [7; 16], time, creation());
+            entry.annex.turn = Some(tenure);
+            let entry = entry.signed(&owner, group, StreamId::ZERO);
+            Addressed { stream: entry.circle(group), entry }
+        });
+        let (hashes, mut ledger) =
+            (later.entry.hashes(group, later.stream), Ledger::start(group, later.stream, 0));
+        let folded = ledger.commit(&source.chain, later.entry, &hashes, time, None);
+        assert_eq!(folded.err(), Some(Refusal::StaleChain));
+
+        let stream = source.append(own).stream;
         source.hand_off().await;
-        let (scene, stream) = (&source.scene, source.wide());
-        let group = scene.owner.client().group(source.chain.group(), &[scene.first.hint()]);
-        assert!(group.snapshot().await.unwrap().stream(created.stream).is_some());
-        let third = scene.site("third").await;
-        source.caller.tenure = group.hand_off(&third.hint()).await.unwrap().number;
-        source.caller.reader = Some(group);
-        let ask = source.caller.ask(&key_of("owner"), Operation::Seal { stream, tenure: 1 });
-        let answer = source.caller.call((&third, 0), &ask).await;
-        let [Verdict::Seal(Some(seal))] = verdicts(&answer) else { panic!("{answer:?}") };
-        let is_later = created.entry.postdates(seal);
-        assert!(!is_later, "K1311: an honest tenure's circle passes for a later one");
+        let scene = &source.scene;
+        let reader = scene.owner.client().group(group, &[scene.first.hint()]);
+        let creation = history(&reader, stream).await.remove(0);
+        assert_eq!(creation.entry().unwrap().first_tenure(), Some(0));
     });
 }

@@ -10,6 +10,7 @@ pub mod homes;
 pub mod many_circles;
 pub mod names;
 pub mod offered_names;
+mod old_seals;
 mod privacy;
 pub mod timing;
 pub mod trunks;

@@ -1,36 +1,53 @@
 //! What a liar once showed a member should not keep them from the truth.
 
+use bytes::Bytes;
+use futures::StreamExt;
 use guildhall_client::{Error, Event, Fault, Group, Options, View};
 use guildhall_protocol::verify::Lie;
-use guildhall_protocol::{Addressed, MapName, Policy, StreamId, Window};
+use guildhall_protocol::{
+    Addressed, Content, Frame, Header, MapName, Policy, Refusal, Statement, StreamId, Verdict,
+    Window, decode_message,
+};
 
 use crate::harness::*;
 use crate::one_history::sealed_history::pretend_after;
 use crate::whole::held_heads::forkers;
 
-/// The member makes a circle at a former authority. That server passes the creation on, so the
-/// circle truly begins after the handoff.
+/// The member makes a circle at a former authority, by a creation that names no tenure, like those of
+/// format 3. That server passes it on, so the circle truly begins after the handoff.
 async fn pass_on_circle(scene: &Scene, member: &User) -> StreamId {
-    let stream = member.group.create_circle("circle", Policy::Full).await.unwrap();
-    let entry = history(&member.group, stream).await[0].entry().unwrap().clone();
-    scene.owner.submit(vec![Addressed { stream, entry }]).await.unwrap();
-    stream
+    let create =
+        Content::Create { name: "circle".into(), history: Policy::Full, profile: <_>::default() };
+    let mut entry = member.group.sign(StreamId::ZERO, create).await.unwrap().entry;
+    entry.annex.turn = None;
+    let entry = entry.signed(&member.key, member.group.id(), StreamId::ZERO);
+    let creation = Addressed { stream: entry.circle(member.group.id()), entry };
+    member.group.commit(creation.clone()).await.unwrap();
+    history(&member.group, creation.stream).await;
+    scene.owner.submit(vec![creation.clone()]).await.unwrap();
+    creation.stream
 }
 
-/// So soon after the handoff that the former authority can have committed the creation.
+/// So soon after the handoff that no date tells which tenure has committed a creation.
 const SOON: Duration = Duration::from_secs(20);
 
-async fn circle_at_both(wait: Duration) -> (Scene, Site, User, StreamId) {
+/// The member still goes to the former authority.
+async fn left_behind() -> (Scene, Site, User) {
     let scene = Scene::new(Policy::Full).await;
     let (member, second) = (scene.member().await, scene.site("second").await);
-    pretend_after(&scene, &second, wait).await;
+    pretend_after(&scene, &second, SOON).await;
+    (scene, second, member)
+}
+
+async fn circle_at_both() -> (Scene, Site, User, StreamId) {
+    let (scene, second, member) = left_behind().await;
     let stream = pass_on_circle(&scene, &member).await;
     (scene, second, member, stream)
 }
 
 /// A member who has written `lost` messages in such a circle, while the true circle has `kept` ones.
-async fn misled(wait: Duration, lost: usize, kept: usize) -> (Scene, Site, User, StreamId) {
-    let (scene, second, member, stream) = circle_at_both(wait).await;
+async fn misled(lost: usize, kept: usize) -> (Scene, Site, User, StreamId) {
+    let (scene, second, member, stream) = circle_at_both().await;
     for _ in 0..lost {
         member.group.send_text(stream, "lost").await.unwrap();
     }
@@ -52,7 +69,7 @@ fn is_disputed<T>(outcome: Result<T, Error>) -> bool {
 fn a_dispute_over_one_circle_blocks_nothing_else() {
     for (lost, kept) in [(0, 0), (3, 0), (0, 3), (3, 3), (3, 9)] {
         run(async {
-            let (scene, second, member, circle) = misled(SOON, lost, kept).await;
+            let (scene, second, member, circle) = misled(lost, kept).await;
             let restored = |group: &Group| group.client().restore(group.state());
             let mut group = member.group.clone();
             for _ in 0..2 {
@@ -77,37 +94,97 @@ fn a_dispute_over_one_circle_blocks_nothing_else() {
 }
 
 #[test]
-fn a_member_comes_to_read_a_circle_of_which_a_former_authority_showed_false_heads() {
-    for (lost, kept) in [(0, 0), (3, 0), (3, 3), (3, 9)] {
+fn a_creation_that_a_former_authority_passes_on_begins_no_circle_and_no_dispute() {
+    run(async {
+        let (scene, second, member) = left_behind().await;
+        let stream = member.group.create_circle("circle", Policy::Full).await.unwrap();
+        member.group.send_text(stream, "lost").await.unwrap();
+        let entry = history(&member.group, stream).await[0].entry().unwrap().clone();
+        let verdicts = scene.owner.submit(vec![Addressed { stream, entry }]).await.unwrap();
+        assert_eq!(verdicts.results()[0].err(), Some(Refusal::StaleChain));
+        scene.first.crash_all();
+        member.group.add_hint(second.hint());
+        let snapshot = member.group.snapshot().await.unwrap();
+        assert_eq!((snapshot.streams().len(), snapshot.disputed()), (1, &[][..]));
+    });
+}
+
+#[test]
+fn a_member_comes_to_read_a_circle_of_which_a_former_authority_signed_a_false_head() {
+    for kept in [0, 3] {
         run(async {
-            let (scene, _second, member, circle) = misled(seconds(600), lost, kept).await;
+            let (scene, second, member) = left_behind().await;
+            let other = scene.device(&member.key, Options::default()).group;
+            other.add_hint(second.hint());
+            other.locate().await.unwrap();
+            let circle = other.create_circle("circle", Policy::Full).await.unwrap();
+            let entry = other.sign(circle, text("first")).await.unwrap();
+            let header = *other.commit(entry.clone()).await.unwrap().header();
+            for _ in 0..kept {
+                other.send_text(circle, "kept").await.unwrap();
+            }
+            give_receipts(&scene, Header { tenure: 0, ..header });
+            member.group.commit(entry).await.unwrap();
+            scene.first.crash_all();
+            member.group.add_hint(second.hint());
+
             let told = member.group.snapshot().await.map(drop);
             let blame = Err(Error::Lied { server: scene.first.key(), lie: Lie::Fork });
             assert!(told == blame || matches!(told, Err(Error::Forked(_))), "{told:?}");
             assert_eq!(member.group.snapshot().await.unwrap().disputed(), []);
-            assert_eq!(texts(&history(&member.group, circle).await), vec!["kept"; kept]);
+            assert_eq!(texts(&history(&member.group, circle).await).len(), 1 + kept);
             assert_eq!(member.group.rewinds(), [(circle, 0)]);
         });
     }
 }
 
-#[test]
-#[should_panic(expected = "K28: the circle stays disputed")]
-fn a_member_comes_to_read_such_a_circle_that_began_just_after_the_handoff() {
-    run(async {
-        let (_scene, _second, member, circle) = misled(SOON, 3, 3).await;
-        // This one may tell of the fork.
-        let _ = member.group.snapshot().await;
-        let snapshot = member.group.snapshot().await.unwrap();
-        assert!(snapshot.disputed().is_empty(), "K28: the circle stays disputed");
-        assert_eq!(texts(&history(&member.group, circle).await), ["kept"; 3]);
+/// The first tenure answers each write with `header`.
+fn give_receipts(scene: &Scene, header: Header) {
+    let key = scene.tenure_key(&scene.first, 0);
+    scene.first.alter(move |_, response| {
+        let key = key.clone();
+        let change = move |frame: Bytes| match decode_message(&frame[4..]) {
+            Ok(Frame::Verdicts(signed))
+                if matches!(signed.value.verdicts[..], [Verdict::Refused(_)]) =>
+            {
+                let verdicts = vec![Verdict::Committed(header)];
+                Frame::Verdicts(key.sign(Statement { verdicts, ..signed.value })).to_bytes()
+            }
+            _ => frame,
+        };
+        response.map(change).boxed()
     });
+}
+
+#[test]
+fn a_circle_that_meets_a_handoff_is_made_under_the_next_tenure() {
+    for by_outbox in [false, true] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let member = scene.member().await;
+            let _second = scene.hand_off("second").await;
+            assert_eq!(member.group.chain().unwrap().current().number, 0);
+            if by_outbox {
+                let (name, history, profile) = ("circle".into(), Policy::Full, <_>::default());
+                let (outbox, content) =
+                    (member.group.outbox(), Content::Create { name, history, profile });
+                outbox.add("new", StreamId::ZERO, content).await.unwrap();
+                sleep(seconds(10)).await;
+            } else {
+                member.group.create_circle("circle", Policy::Full).await.unwrap();
+            }
+            let snapshot = member.group.snapshot().await.unwrap();
+            let [_, circle] = snapshot.streams() else { panic!("{snapshot:?}") };
+            let creation = history(&member.group, circle.id()).await.remove(0);
+            assert_eq!(creation.entry().unwrap().first_tenure(), Some(1));
+        });
+    }
 }
 
 #[test]
 fn a_session_follows_the_rest_beside_a_disputed_circle() {
     run(async {
-        let (scene, second, member, circle) = misled(SOON, 0, 1).await;
+        let (scene, second, member, circle) = misled(0, 1).await;
         let mut session = member.group.resume(&View::default()).await.unwrap();
         catch_up(&mut session).await;
         let other = scene.device(&member.key, Options::default()).group;
@@ -124,7 +201,7 @@ fn a_session_follows_the_rest_beside_a_disputed_circle() {
 #[test]
 fn a_member_with_many_false_receipts_can_leave_the_circle() {
     run(async {
-        let (scene, second, member, stream) = circle_at_both(SOON).await;
+        let (scene, second, member, stream) = circle_at_both().await;
         let other = scene.device(&member.key, Options::default()).group;
         for _ in 0..32 {
             for group in [&member.group, &other] {
@@ -141,7 +218,7 @@ fn a_member_with_many_false_receipts_can_leave_the_circle() {
 #[test]
 fn a_false_history_that_is_given_up_is_told_also_beside_a_dispute() {
     run(async {
-        let (scene, second, member, stream) = circle_at_both(SOON).await;
+        let (scene, second, member, stream) = circle_at_both().await;
         // Streams are looked into in the order of their ids, so one dispute is found first.
         let mut circles = vec![stream];
         while circles.iter().all(|circle| *circle > scene.stream) {
