@@ -1,6 +1,6 @@
 # K1311: A circle that is dated ahead can frame the tenure that served it
 
-**Open.** Suspected by the author of [K28's fix](K28-false-heads-block-the-truth.md#the-creations-deadline), which brought it, and shown by the tester of the handoff's fourth fixes, a model.
+**Fixed,** as the last paragraph says. Suspected by the author of [K28's fix](K28-false-heads-block-the-truth.md#the-creations-deadline), which brought it, and shown by the tester of the handoff's fourth fixes, a model.
 
 That fix takes a creation whose deadline is over 300 s past a tenure's seal as proof that the tenure never had the circle. But a target takes commits up to two hours ahead, and dates the group by the group-wide seal alone.
 So an honest tenure can serve such a circle. If it ends within those hours, its successor can drop the circle's past and deny the seal. Readers then give up their verified heads, and blame the honest tenure. Before, they called the circle disputed.
@@ -15,3 +15,5 @@ None of these was built:
 | Also demand that the old statement's date allows the creation | A former authority dates its statements as it likes, so K28 would be back. |
 | Refuse such a copy | The seal's date is known only after the release. An honest group with such a circle could not move. |
 | Begin a tenure's dates no earlier than its newest circle's creation | It changes how an activation is applied. The leap shows a hidden circle, and retention must make up for it. It looks the best. |
+
+**Fixed.** Readers go by [the tenure that a creation names](K28-false-heads-block-the-truth.md#a-creation-names-its-tenure), and by no date. The fold refuses any other than its own, so no copy brings such a circle either. The test is `no_history_has_a_circle_that_names_a_later_tenure_and_no_date_stands_for_one`.

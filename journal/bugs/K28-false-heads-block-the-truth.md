@@ -72,3 +72,16 @@ In the other the former's heads are false. The member gets the same bytes, so th
 - A seal over the set of circles would do. But its proofs must hide the set's size, which takes a path of keys for each circle, made during the freeze and kept for good, against the promise of erasure. It was not built.
 
 The expected failure is `a_member_comes_to_read_such_a_circle_that_began_just_after_the_handoff`.
+
+## A creation names its tenure
+
+**Fixed for every circle from format 4 on.** The libraries sign the present tenure's number into a circle's `Create`, and the fold takes it in no other. So a creation that a former authority passes on begins nothing, and one that names a later tenure proves the former's heads false. The rule of dates is deleted, which ends [K1311](K1311-a-circle-dated-ahead-frames-a-tenure.md).
+
+| Where the tenure is signed | Outcome |
+|---|---|
+| Outside the circle's id, so that the id outlasts a handoff | Not built. A founder could then sign the same circle for a later tenure, and with a lying successor frame the honest one. |
+| **Under the id** | Chosen. A creation that meets a handoff is signed again and gets another id. `create_circle` gives the id only afterwards, and an outbox already follows a circle whose id changes. |
+
+**Costs.** A program that signs a creation ahead can get `StaleChain`. An older circle, or one whose creation names no tenure, can only be called disputed, also where its date used to settle that.
+
+**Tests.** Three in `whole/disputes.rs`, which replace the expected failure and the test of dates, and two in `disputes.test.ts`. The stories of a lasting dispute now use a creation that names no tenure.

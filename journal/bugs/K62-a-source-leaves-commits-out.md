@@ -183,3 +183,10 @@ By the tester of the handoff's fourth fixes, a model, from reading. Nothing was 
 It costs a question to an owner who left on another device, a choice in both libraries, and the test that such a circle stops no handoff.
 
 The argument holds for a circle that she was put out of unknown to her. It also holds that the authority may remove anyone from a circle, though its members see that.
+
+## The owner is asked
+
+**The owner's own circle: fixed,** by the second reader's design. Both libraries order no handoff while the present tenure has shown the device a circle that its heads now lack, unless that device has the receipt of her leave. `handoff` names each, and goes on `--without` it.
+The expected failure is now a plain test.
+
+**Cost.** An owner who left a circle on another device, or was put out of one, is asked once in that tenure. A program must answer `CirclesMissing`.

@@ -36,6 +36,14 @@ async function founded(options: Partial<Options> = {}) {
   return { client, group, circle };
 }
 
+test("a handoff names a circle that has gone unknown to this device", { timeout: 120_000 }, async () => {
+  const { client, group, circle } = await founded();
+  await group.write(await group.createCircle("left here"), { kind: "Leave" });
+  await client.restore(group.save()).write(circle, { kind: "Leave" });
+  await assert.rejects(group.moveTo(frost), { name: "CirclesMissing", circles: [circle] });
+  assert.equal((await group.moveTo(frost, [circle])).server, frost.server);
+});
+
 test("a group is handed off, renewed and passed to a new owner", { timeout: 120_000 }, async () => {
   const { client, group, circle } = await founded();
   const link = await group.invite();

@@ -88,6 +88,16 @@ pub enum Error {
         CHAIN_RECORDS_MAX - 1
     )]
     ChainFull,
+    /// No handoff was ordered, since its copy would lack these circles of the owner's if the authority
+    /// is lying. If she has left them or was put out, call [`crate::Group::accept_missing`].
+    #[error(
+        "nothing was handed off: the server no longer shows {} of your circles, and you have not left them from here",
+        circles.len()
+    )]
+    CirclesMissing {
+        /// Their ids.
+        circles: Vec<guildhall_protocol::StreamId>,
+    },
     /// A purge named a position that the stream had not reached.
     #[error("nothing was purged: position {position} is past the stream's head; name earlier ones")]
     PastHead { position: u64 },

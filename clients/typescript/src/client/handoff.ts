@@ -46,14 +46,20 @@ export class HandoffUnknown extends Error {
 
 export type Wish = "NewTenure" | "Move" | "MoveDespiteLoss";
 
-export async function handOff(parts: GroupParts, target: Named, wish: Wish): Promise<Tenure> {
+export async function handOff(
+  parts: GroupParts,
+  target: Named,
+  wish: Wish,
+  without: readonly string[] = [],
+): Promise<Tenure> {
   const { chain, homes } = await onceFinished(parts, target, () => latest(parts));
   const isThere = chain.current.server === target.server && wish !== "NewTenure";
   let tenure = chain.current;
   if (isThere) await confirmStay(parts, chain, target);
   else {
     const bare = bareTerms(parts.user, homes);
-    const terms = wish === "MoveDespiteLoss" ? bare : await pinned(parts, bare, chain.current.number);
+    const mayLack = (circle: string) => chain.current.server === target.server || without.includes(circle);
+    const terms = wish === "MoveDespiteLoss" ? bare : await pinned(parts, bare, chain.current.number, mayLack);
     tenure = await new Order(parts, await chainToExtend(parts, chain), target).carryOut(terms);
   }
   parts.directory.expect(0, [target]);

@@ -1,6 +1,7 @@
 // What the owner holds a handoff's source to. The target takes no copy that lacks one of these commits.
 
 import { LIMITS } from "../rules/limits.js";
+import { indexOf } from "../rules/positions.js";
 import { headersIn, verifyHeads, vouched } from "../verify/statement.js";
 import { encode } from "../wire/bcs.js";
 import { Statement } from "../wire/frames.js";
@@ -8,6 +9,8 @@ import type { Hint } from "../wire/records.js";
 import type { MandateTerms } from "../wire/requests.js";
 import { type Hash, type Signed, signed, ZERO } from "../wire/state.js";
 import type { User } from "./directory.js";
+import type { Held } from "./receipts.js";
+import { meant } from "./record/item.js";
 import { heldIn } from "./saved.js";
 import type { GroupParts } from "./session.js";
 import { never } from "./timing.js";
@@ -22,8 +25,36 @@ export function bareTerms({ homeHint }: User, homes: readonly Hint[]): MandateTe
   return { heads: [], homes: all.slice(0, LIMITS.mandateHomes), statements: [] };
 }
 
+/**
+ * No handoff was ordered, since its copy would lack these circles of the owner's if the authority is lying. If she has
+ * left them or was put out, give them as `without`.
+ */
+export class CirclesMissing extends Error {
+  override readonly name = "CirclesMissing";
+
+  constructor(readonly circles: readonly Hash[]) {
+    super(
+      `nothing was handed off: the server no longer shows ${circles.length} of your circles, and you have not left them from here`,
+    );
+  }
+}
+
+/** The circles that `held` has and `present` lacks, unless the user's own leave is the last that is known of one. */
+function missingCircles({ requester }: GroupParts, held: readonly Held[], present: Statement): Hash[] {
+  const leaves = requester.record.all().filter((it) => meant(it)?.kind === "Leave");
+  const isLeft = ({ stream, position }: Held) =>
+    leaves.some((it) => it.stream === stream && it.landings.some((at) => indexOf(at.position) >= position));
+  const shown = new Set(present.heads.map(({ stream }) => stream));
+  return [...new Set(held.filter((it) => !shown.has(it.stream) && !isLeft(it)).map(({ stream }) => stream))];
+}
+
 /** Adds the present heads, and all that `tenure` has signed for the user. Seals vouch for earlier tenures' heads. */
-export async function pinned(parts: GroupParts, terms: MandateTerms, tenure: number): Promise<MandateTerms> {
+export async function pinned(
+  parts: GroupParts,
+  terms: MandateTerms,
+  tenure: number,
+  mayLack: (circle: Hash) => boolean,
+): Promise<MandateTerms> {
   const { requester, reader, directory } = parts;
   const { value, hangUp } = await requester.ask({ kind: "Heads" }, verifyHeads, { signal: never() });
   hangUp();
@@ -31,6 +62,8 @@ export async function pinned(parts: GroupParts, terms: MandateTerms, tenure: num
   const newestFirst = receipts.toSorted((a, b) => (b.statement?.value.time ?? 0) - (a.statement?.value.time ?? 0));
   // One that only bars its position was never signed.
   const held = [...heads, ...newestFirst].filter((head) => head.tenure === tenure && head.id !== ZERO);
+  const missing = missingCircles(parts, held, value.answer.statement.value).filter((it) => !mayLack(it));
+  if (missing.length > 0) throw new CirclesMissing(missing);
 
   const [statements, covered] = [[] as Signed<Statement>[], new Set<Hash>()];
   let room = LIMITS.mandateHeads * HEAD_BYTES;

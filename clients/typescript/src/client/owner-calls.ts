@@ -19,14 +19,15 @@ export abstract class OwnerCalls extends MemberCalls {
   /**
    * Hands the group to `target`, and returns once that serves it, which takes as long as the copy. The client must reach
    * `target`, which takes no copy that lacks a commit that this client has verified. If it governs already, its key is renewed.
+   * For `without`, see `CirclesMissing`.
    */
-  handOff(target: Named): Promise<Tenure> {
-    return handOff(this.parts, target, "NewTenure");
+  handOff(target: Named, without: readonly string[] = []): Promise<Tenure> {
+    return handOff(this.parts, target, "NewTenure", without);
   }
 
   /** A `handOff` that can be repeated: if `target` governs already, it gives that tenure. */
-  moveTo(target: Named): Promise<Tenure> {
-    return handOff(this.parts, target, "Move");
+  moveTo(target: Named, without: readonly string[] = []): Promise<Tenure> {
+    return handOff(this.parts, target, "Move", without);
   }
 
   /** As `moveTo`, even if the copy lacks commits that this client has verified. Readers who hold those report a fork. */

@@ -2,6 +2,7 @@
 
 mod founding;
 mod mandate;
+mod missing_circles;
 mod parcels;
 mod reopen;
 pub mod settle;
@@ -183,6 +184,9 @@ impl Group {
         let locate = self.once_finished(target, || self.locate());
         let (chain, homes, heads) = futures::try_join!(locate, homes, heads)?;
         let is_there = chain.current().server == target.server && wish != Wish::NewTenure;
+        if chain.current().server != target.server && wish != Wish::MoveDespiteLoss {
+            self.check_circles(chain.current().number, heads.as_ref()).await?;
+        }
         let chain = if is_there { chain } else { self.chain_to_extend(chain).await? };
         let mut terms = self.terms(&homes);
         if wish != Wish::MoveDespiteLoss {

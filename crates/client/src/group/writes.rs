@@ -18,6 +18,8 @@ pub(crate) struct Writes {
     pub ordered: Weak<Mutex<Queue>>,
     pub record: Record,
     pub erased: Erased,
+    /// See [`crate::Group::accept_missing`].
+    pub accepted_missing: std::collections::BTreeSet<StreamId>,
     /// The reader's breaks at the last review's snapshot.
     pub reviewed: Option<u64>,
     /// How far each lost write has been searched for: after how many breaks, where, and up to which position.

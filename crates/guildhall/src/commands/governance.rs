@@ -1,7 +1,7 @@
 //! What only an owner does: passing ownership on, and handing a group to another server.
 
 use guildhall_client::{Error, Group};
-use guildhall_protocol::{ClockFault, GroupId, HandoffOutcome, Hint, Tenure};
+use guildhall_protocol::{ClockFault, GroupId, HandoffOutcome, Hint, StreamId, Tenure};
 use serde_json::json;
 
 use super::members::Subject;
@@ -29,6 +29,9 @@ pub enum GovernanceCommand {
         /// Hand it on even if its server has lost commits that you have seen. They are then gone for good
         #[arg(long, conflicts_with = "renew")]
         accept_loss: bool,
+        /// Go on although the server no longer shows this circle, which you have left or were put out of. May be repeated
+        #[arg(long, value_name = "CIRCLE_ID", conflicts_with = "renew")]
+        without: Vec<StreamId>,
     },
     /// As the owner, name, check or dismiss the server that keeps a copy for a rescue
     #[command(subcommand)]
@@ -60,8 +63,8 @@ impl GovernanceCommand {
             Self::Rescue { group, server, risk_fork } => {
                 super::lost::rescue(account, &group, server, risk_fork).await
             }
-            Self::Handoff { group, server, accept_loss, .. } => {
-                hand_off(account, &group, server, accept_loss).await
+            Self::Handoff { group, server, accept_loss, without, .. } => {
+                hand_off(account, &group, server, accept_loss, &without).await
             }
         }
     }
@@ -104,6 +107,7 @@ async fn hand_off(
     group: &str,
     server: Option<Hint>,
     accepts_loss: bool,
+    without: &[StreamId],
 ) -> Outcome {
     let id = account.find_group(group)?;
     let mut located = locate(account, (id, group), accepts_loss).await;
@@ -113,6 +117,7 @@ async fn hand_off(
         located = locate(account, (id, group), accepts_loss).await;
     }
     let (group, before) = located?;
+    group.accept_missing(without);
     let unknown =
         || Failure::usage("the authority's addresses are not known").next("name the server");
     let is_renewal = server.is_none();
@@ -146,6 +151,13 @@ async fn hand_off(
             let failure = Failure::from(error);
             let cause = format!("the group is handed off, but its new server has not served you: {}", failure.cause);
             Failure { cause, ..failure }
+        }
+        Error::CirclesMissing { ref circles } => {
+            let flags = String::from_iter(circles.iter().map(|it| format!(" --without {it}")));
+            Failure::new(Kind::Refused, &error).next(format_args!(
+                "if you left them on another device or were put out, repeat this with{flags}; \
+                 otherwise the server has dropped them, and they would be gone for good"
+            ))
         }
         Error::HandoffUnknown { .. } => Failure::from(error).next(
             "`guildhall group show GROUP` says who governs; repeat this once the group's server is back. \

@@ -184,3 +184,15 @@ fn a_forking_server_is_caught_with_evidence() {
     fs::write(file, text.replacen("\"position\":3", "\"position\":4", 1)).unwrap();
     stranger.fails(&format!("evidence check {file}"), Kind::Local, "proves nothing");
 }
+
+#[test]
+fn a_handoff_names_a_circle_that_has_gone_and_goes_on_at_the_owners_word() {
+    let world = World::new();
+    let [ember, frost] = ["ember", "frost"].map(|name| world.server(name, 3));
+    let (ada, _) = world.guild(&ember);
+    let circle = ada.json("circle create Guild Plans")[0]["circle"].as_str().unwrap().to_owned();
+    ada.copied(&world, "phone").ok("leave Guild/Plans");
+    let handoff = format!("handoff Guild {}", frost.hint);
+    ada.fails(&handoff, Kind::Refused, &format!("--without {circle}"));
+    ada.ok(&format!("{handoff} --without {circle}"));
+}

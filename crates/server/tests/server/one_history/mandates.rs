@@ -309,14 +309,19 @@ fn a_false_head_does_not_show_the_owner_whether_a_circle_exists() {
 }
 
 #[test]
-fn a_circle_that_was_erased_unknown_to_the_owners_device_stops_no_handoff() {
+fn a_circle_that_was_erased_unknown_to_the_owners_device_stops_no_handoff_once_she_says_so() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
         let circle = scene.circle(&[]).await;
         scene.owner.snapshot().await.unwrap();
         scene.device(&key_of("owner"), Options::default()).group.leave(circle).await.unwrap();
+        scene.owner.leave(scene.circle(&[]).await).await.unwrap();
         sleep(seconds(400)).await;
-        scene.hand_off("second").await;
+        let second = scene.site("second").await;
+        let asked = scene.owner.hand_off(&second.hint()).await;
+        assert_eq!(asked, Err(Error::CirclesMissing { circles: vec![circle] }));
+        scene.owner.accept_missing(&[circle]);
+        scene.owner.hand_off(&second.hint()).await.unwrap();
     });
 }
 
@@ -453,7 +458,7 @@ fn a_target_takes_no_copy_without_a_circle_that_the_owner_has_just_seen() {
             let other = scene.device(&key_of("owner"), Options::default()).group;
             scene.first.settle().await;
             let before = scene.first.back_up();
-            scene.circle(&[]).await;
+            let circle = scene.circle(&[]).await;
             if !is_hers {
                 sleep(seconds(600)).await;
                 other.snapshot().await.unwrap();
@@ -463,6 +468,8 @@ fn a_target_takes_no_copy_without_a_circle_that_the_owner_has_just_seen() {
             sleep(seconds(1)).await;
 
             let owner = if is_hers { &scene.owner } else { &other };
+            // An honest source would still have it.
+            owner.accept_missing(&[circle]);
             assert_eq!(owner.move_to(&second.hint()).await, Err(COPY_FAILED));
             assert_eq!(owner.move_despite_loss(&second.hint()).await.unwrap().number, 1);
         });

@@ -121,18 +121,18 @@ fn a_target_takes_a_copy_without_a_message_that_only_its_author_has_seen() {
 
 /// The source shows the owner no such circle, as if she had left it from another device.
 #[test]
-#[should_panic(expected = "K62: the target serves without the circle")]
 fn a_target_takes_no_copy_without_a_circle_that_the_owner_last_saw_ten_minutes_ago() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
         let second = scene.site("second").await;
         scene.first.settle().await;
         let before = scene.first.back_up();
-        scene.circle(&[]).await;
+        let circle = scene.circle(&[]).await;
         scene.first.restore(&before).await;
         sleep(seconds(600)).await;
 
-        assert!(!hand_off(&scene, &second).await, "K62: the target serves without the circle");
+        let handed = scene.owner.hand_off(&second.hint()).await;
+        assert_eq!(handed, Err(Error::CirclesMissing { circles: vec![circle] }));
     });
 }
 
