@@ -73,10 +73,7 @@ test("a seal that is set on another tree shows nothing against its signer", limi
     return { ...view, page } as StreamView;
   };
   const sealOf = async () => ({ seal: null, creation: null });
-  assert.equal(
-    (await sealWithout(falsified(former), { readAt, sealOf }))?.position,
-    former.position + 2n,
-  );
+  assert.equal((await sealWithout(falsified(former), { readAt, sealOf }))?.position, former.position + 2n);
   assert.equal(await sealWithout(former, { readAt: rebuilt, sealOf }), null);
 });
 
