@@ -249,7 +249,16 @@ async function doors(): Promise<void> {
 
 /** The server's verdict on an entry that the client would not even send. */
 async function submitUnchecked(group: string, entry: Addressed): Promise<unknown[]> {
-  const value = { group, tenure: 0, record: null, nonce: "00".repeat(16), entries: [entry], home: null, sealed: null };
+  const value = {
+    group,
+    tenure: 0,
+    record: null,
+    nonce: "00".repeat(16),
+    entries: [entry],
+    home: null,
+    proof: null,
+    sealed: null,
+  };
   const [body, signal] = [versioned(Request, { kind: "Submit", value }), AbortSignal.timeout(20_000)];
   const call: Call = { server: parseHint(hint).server, address: addresses[0] ?? "", lane: "live", body, signal };
   for await (const bytes of bodiesOf(new PinnedTransport().call(call))) {

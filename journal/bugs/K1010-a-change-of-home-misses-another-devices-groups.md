@@ -1,6 +1,8 @@
 # K1010: a change of home misses groups that only another device has
 
-**Fixed with `--phrase`. Open without it.** A lead of the tester of members' commands, a model, confirmed by a test. The phone joins a group, and the laptop changes home. That exits 0, and the group still names the former home, which goes on relaying for the phone.
+**Fixed by [key logs](../decisions/key-logs.md),** since a change of home asks for the phrase, and each group pulls it. What follows is from before them.
+
+A lead of the tester of members' commands, a model, confirmed by a test. The phone joins a group, and the laptop changes home. That exits 0, and the group still names the former home, which goes on relaying for the phone.
 
 **Cause.** The command tells the profile's groups. Only the phrase reads the home's list.
 

@@ -1,6 +1,8 @@
 # K1113: a move from a silent home hides the new one
 
-**Fixed wherever anybody who knows can be heard.** Found by the tester of replaced keys, a model. The phone left a home that was down, and joined a group. A device restored from the former home replaced the key with exit 0, and the phone wrote on.
+**Fixed by [key logs](../decisions/key-logs.md),** since a move that the former home cannot be told of is refused. What follows is from before them.
+
+Found by the tester of replaced keys, a model. The phone left a home that was down, and joined a group. A device restored from the former home replaced the key with exit 0, and the phone wrote on.
 
 **Cause.** A former home was told of the move once, and never again.
 

@@ -1,6 +1,8 @@
 # K1291: a group that was joined while the home was down is never listed
 
-**Fixed once the device reaches its home again. Open until then.** Found by the third reviewer of keys, a model. The phone joined with its home down, got a warning, and later wrote through that home. `key replace` on the laptop exited 0, and the phone wrote on.
+**Fixed by [key logs](../decisions/key-logs.md),** since the group pulls the key from the home that its roster names. What follows is from before them.
+
+Found by the third reviewer of keys, a model. The phone joined with its home down, got a warning, and later wrote through that home. `key replace` on the laptop exited 0, and the phone wrote on.
 Only [a decision](../decisions/whole-list-of-groups.md) admitted this. The manual promises otherwise.
 
 **Cause.** The command line repeated a failed deposit only at `key sync`, or with the next group. The page repeats it at each visit.

@@ -1,6 +1,6 @@
 # K430: a stolen first key joins groups that its user was never in
 
-**Open.** The expected failure is in `crates/client/tests/client/keys.rs`.
+**Fixed by [key logs](../decisions/key-logs.md),** for new ids, which commit to their recovery key and home. Earlier ids keep it as K1565. What follows is from before them.
 
 A group knows a user's recovery key and number only once they have been in it. So a thief with the first key and an invite can join any other group in their name, also after the key was replaced,
 and appoint a recovery key of their own there. The user is then refused in that group for good. Their other groups are not touched.

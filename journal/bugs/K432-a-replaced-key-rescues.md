@@ -1,5 +1,7 @@
 # K432: a replaced key could rescue a group, and watch its lag
 
+**Fixed by [key logs](../decisions/key-logs.md),** for each home that can be heard, since a copy follows its members' homes. The rest is K1115. What follows is from before them.
+
 **Mended**, before any release. The test is `a_new_owners_replaced_key_neither_sees_the_lag_nor_rescues`.
 
 Ownership passes to a first key, which signs in the chain until the new owner's next call. The authority refuses a replaced one, but a standby looked only at the chain. So a thief could order a rescue in that time.

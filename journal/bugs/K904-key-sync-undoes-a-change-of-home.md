@@ -1,6 +1,8 @@
 # K904: `key sync` undoes a change of home
 
-**Fixed, except in the page.** Found by the tester of members' commands, a model. After any replacement of the key, `key sync` or `key replace` on a second device silently names its former home in every group again.
+**Fixed by [key logs](../decisions/key-logs.md),** in the page too, which refuses to go on at a home that the user has left. What follows is from before them.
+
+Found by the tester of members' commands, a model. After any replacement of the key, `key sync` or `key replace` on a second device silently names its former home in every group again.
 
 **Cause.** A new key clears the home, so `announce_keys` names the device's own whenever the roster has another. Both libraries do.
 

@@ -1,5 +1,7 @@
 # Knowing that a replacement has reached every group
 
+[Key logs](key-logs.md) have replaced most of this.
+
 **Problem.** `key replace` took whatever one vault held for all the user's groups. Testers left a stolen device writing in four ways: K754 to K757.
 A fifth was found by reading: after a replacement that could not reach the home, the advised `key sync` succeeded without ever reading the list.
 

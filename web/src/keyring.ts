@@ -63,14 +63,15 @@ export class Account {
 
   client(name = ""): Client {
     // If the home has no list any more, it has lost one, which may have had other browsers' groups.
-    const mayLackGroups = Boolean(load().listed);
+    const [key, isListed] = [loadKey(), Boolean(load().listed)];
     return new Client({
       ...this.options,
-      key: loadKey(),
+      key,
       name,
       protectsOwnership: !unsavedPhrase(),
-      mayLackGroups,
-      isFirstHome: !mayLackGroups,
+      // Each group of a bound id's follows the home, listed or not.
+      mayLackGroups: isListed && !key.isBound,
+      isFirstHome: !isListed,
     });
   }
 
@@ -109,10 +110,11 @@ export class Account {
   /** Takes the phrase out of this browser, once the home is known to have what it needs. */
   async confirmSaved(typed: string): Promise<void> {
     const client = this.client();
-    client.keyring.unlocked(Phrase.parse(typed));
+    const { server, addresses = [] } = this.home;
+    const keyring = client.keyring.unlocked(Phrase.parse(typed)).atHome({ server, addresses });
     await this.register(client);
     await client.deposit(handleOf(client), await savedGroups(client));
-    await amend({ unsaved: undefined, listed: true });
+    await amend({ keyring: keyring.export(), unsaved: undefined, listed: true });
   }
 
   /** Once the key has changed, what is left undone is stored, for the next load of the page to show. */
@@ -126,19 +128,27 @@ export class Account {
     const missed = [...untold.groups.keys()].map((id) => ({ id, name: loadGroup(id)?.name || id.slice(0, 8) }));
     const gone = missed.filter(({ id }) => givenUp.includes(id));
     const [left, isInDoubt] = [missed.filter((group) => !gone.includes(group)), untold.home !== null];
-    await amend({ gone, unfinished: isInDoubt || left.length > 0 ? { groups: left, isInDoubt } : undefined });
-    // The user can only check a list that has what their home does know.
-    if (isInDoubt) await keepAll(client, groups.slice(saved.length));
+    await amend({
+      gone,
+      news: isInDoubt || left.length > 0 ? undefined : "replaced",
+      unfinished: isInDoubt || left.length > 0 ? { groups: left, isInDoubt } : undefined,
+    });
+    await keepAll(client, groups.slice(saved.length));
   }
 
   async restore(typed: string): Promise<void> {
-    const [{ client, groups }, old] = [await Client.recover(Phrase.parse(typed), this.options), loadKey()];
+    const [{ client, groups, gap }, old] = [await Client.recover(Phrase.parse(typed), this.options), loadKey()];
     const isSame = old.public === client.keyring.public;
     if (!isSame && loadGroups().length > 0)
       throw new Error("this browser holds another member, who would be lost; use another browser profile");
     // The home may not have heard of this browser's latest key.
     const keyring = (isSame && old.keys.number > client.keyring.keys.number ? old : client.keyring).export();
-    await store({ keyring, listed: true, unfinished: keyring === load().keyring ? load().unfinished : undefined });
+    await store({
+      keyring,
+      listed: true,
+      news: gap ? "partial" : undefined,
+      unfinished: keyring === load().keyring ? load().unfinished : undefined,
+    });
     await keepAll(client, groups);
   }
 }

@@ -3,7 +3,7 @@
 import { ask, labelled } from "./dialog.js";
 import { banner, button, byId, element, quoted } from "./dom.js";
 import { type Account, loadKey, unsavedPhrase } from "./keyring.js";
-import { KEYS, load, type Unfinished } from "./stored-keys.js";
+import { amend, KEYS, load, type Unfinished } from "./stored-keys.js";
 
 type Parts = (Node | string)[];
 
@@ -11,12 +11,20 @@ function checkbox(checked: boolean): HTMLInputElement {
   return Object.assign(element("input", ""), { type: "checkbox", checked });
 }
 
+const NEWS = {
+  replaced: "Your key is replaced, and your invites have ended. Restore each device that you still have.",
+  partial: "Your home may not list all your groups. Open any that is missing by an invite.",
+};
+
 export class Keys {
+  private news = load().news;
+
   constructor(private readonly account: Account) {
     byId("restore").addEventListener("click", () => this.restore());
     // Another tab may have saved the phrase.
     addEventListener("storage", ({ key }) => key === KEYS && this.remind());
     this.remind();
+    if (this.news) void amend({ news: undefined });
   }
 
   /** The home's, which has the user's groups. The page may be hosted apart from it. */
@@ -26,7 +34,15 @@ export class Keys {
 
   private remind(): void {
     const { unfinished } = load();
-    byId("reminder").replaceChildren(...(unfinished ? [this.warning(unfinished)] : this.reminder()));
+    byId("reminder").replaceChildren(...this.told(), ...(unfinished ? [this.warning(unfinished)] : this.reminder()));
+  }
+
+  private told(): HTMLElement[] {
+    const dismiss = () => {
+      this.news = undefined;
+      this.remind();
+    };
+    return this.news ? [banner(NEWS[this.news], " ", button("link", dismiss, "OK"))] : [];
   }
 
   private warning({ groups, isInDoubt }: Unfinished): HTMLElement {

@@ -154,6 +154,8 @@ function describe(
       return [people.label(content.user), " is no longer in the group"];
     case "Expire":
       return [`Messages before #${content.before} expired`];
+    case "Rehome":
+      return [people.label(content.user), " changed their home"];
     case "Home":
       return ["The addresses of the home ", checks.server(content.home), " were noted"];
     case "Loss":

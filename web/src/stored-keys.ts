@@ -25,6 +25,8 @@ interface Stored {
   readonly unsaved?: string | undefined;
   /** Whether the home has ever listed the user's groups. Release 0.5.0 kept their ids. */
   readonly listed?: string | boolean;
+  /** What the next load of the page is to say, once: that a replacement has worked, or a restore may lack groups. */
+  readonly news?: "replaced" | "partial" | undefined;
   readonly unfinished?: Unfinished | undefined;
   /** The groups that the last replacement missed, and that the user has said are gone for good. */
   readonly gone?: readonly Missed[];

@@ -25,10 +25,11 @@ async function save(page: Page): Promise<string> {
   return phrase;
 }
 
-async function restore(page: Page, phrase: string, group: string, site = cluster.web): Promise<void> {
+async function restore(page: Page, phrase: string, group: string, site = cluster.web, warning = ""): Promise<void> {
   await page.goto(new URL(site).origin);
   await press(page, "Been here before? Restore from your phrase");
   await enterPhrase(page, phrase.toUpperCase(), "Restore");
+  if (warning) await sees(page, "#reminder", warning);
   await page.getByRole("link", { name: `Return to ${group}` }).click();
   await sees(page, "#check-tail.passed");
 }
@@ -148,6 +149,8 @@ test("a group that is gone for good holds up a replacement until the user says s
   await press(page, "Replace it again");
   await page.getByLabel(/Closed.? is gone for good/).check();
   await replace(page, phrase);
+  await sees(page, "#reminder", "Your key is replaced");
+  await press(page, "OK");
   await page.locator("#reminder").waitFor({ state: "hidden" });
   await press(page, "Your account");
   await press(page, "Your key");
@@ -160,10 +163,12 @@ test("a replacement names a group that is down, and the replacing browser goes o
   await page.unrouteAll();
   await press(page, "Replace it again");
   await replace(page, phrase);
+  await sees(page, "#reminder", "Your key is replaced");
+  await press(page, "OK");
   await page.locator("#reminder").waitFor({ state: "hidden" });
 });
 
-test("a replacement at a restored home says that it may have missed a group", async (context) => {
+test("a restored home's list is said to be short, and a replacement reaches the group that it lacks", async (context) => {
   const servers = startServers();
   context.after(servers.stop);
   const [home, phone, laptop] = [await servers.serve("den", 1), await newcomer(context), await newcomer(context)];
@@ -176,16 +181,10 @@ test("a replacement at a restored home says that it may have missed a group", as
   await say(phone, "after the backup");
   await goBack();
 
-  await restore(laptop, phrase, "Listed", home.url);
+  await restore(laptop, phrase, "Listed", home.url, "may not list all your groups");
   await press(laptop, "Your account");
   await press(laptop, "Your key");
   await replace(laptop, phrase);
-  await sees(laptop, "#reminder", "could not show that it lists all your groups");
-  await join(laptop, forgotten);
+  await sees(laptop, "#reminder", "Your key is replaced");
   await sees(phone, "#problem", "has been replaced");
-  await sees(laptop, "#check-tail.passed");
-  await press(laptop, "Replace it again");
-  await laptop.getByLabel("This page lists all my groups").check();
-  await replace(laptop, phrase);
-  await laptop.locator("#reminder").waitFor({ state: "hidden" });
 });

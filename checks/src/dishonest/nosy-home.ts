@@ -205,6 +205,7 @@ async function replays({ root, keep, den, dice, note }: Stage): Promise<void> {
         nonce: "00".repeat(16),
         entries,
         home: null,
+        proof: null,
         sealed: null,
       };
       if (entries.length > 0) answers.push(await spy.send(versioned(Request, { kind: "Submit", value })));

@@ -132,7 +132,7 @@ export async function rebuiltPast({ root, keep, note }: Stage): Promise<void> {
     const ask = signAsk(
       user,
       { group, via: null, tenure: 1, record: current.record },
-      { kind: "Open", joins: [], wants, tail: null, home: null, channels: [] },
+      { kind: "Open", joins: [], wants, tail: null, home: null, proof: null, channels: [] },
     );
     return frameOf(Buffer.from(await spy.send(ask), "hex")) as Snapshot;
   };

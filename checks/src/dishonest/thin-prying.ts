@@ -33,7 +33,7 @@ export async function thinPrying({ root, keep, den, note }: Stage): Promise<void
     return signAsk(
       user,
       { group, via: mock.key.public },
-      { kind: "Open", joins: [], wants, tail: "Full", home: null, channels: [] },
+      { kind: "Open", joins: [], wants, tail: "Full", home: null, proof: null, channels: [] },
     );
   };
 

@@ -2,17 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import {
-  Client,
-  type Group,
-  Keyring,
-  Phrase,
-  parseHint,
-  type Recovered,
-  SecretKey,
-  type Transport,
-} from "../src/index.js";
-import { knownBug } from "./known.js";
+import { Client, type Group, Keyring, Phrase, parseHint, SecretKey, type Transport } from "../src/index.js";
 import { pinned as transport } from "./resident.js";
 import { cluster } from "./running.js";
 
@@ -20,7 +10,7 @@ const wrongKey = { name: "Refused", refusal: "WrongKey" };
 
 test("a phrase finds an owner's groups, and shuts their stolen device out", { timeout: 120_000 }, async () => {
   const [link, home, made] = [await cluster.found("Stolen", "full"), parseHint(cluster.hearth), Keyring.generate()];
-  const phone = new Client({ key: Keyring.import(made.export()), transport, home });
+  const phone = new Client({ key: Keyring.import(made.atHome(home).export()), transport, home });
   await phone.register("wren");
   const { group, session } = await phone.join(link);
   const ended = assert.rejects(async () => {
@@ -104,11 +94,11 @@ test("a group that is over its rate of certificates is not taken for told", { ti
   }
 });
 
-/** A user with a home and a group. Their client has no address for the servers in `uncallable`, and no answer from `silent`. */
+/** A user with a home and a group. Their client has no answer from the servers in `silent`. */
 async function listed(name: string) {
-  const [key, home, silent, uncallable] = [Keyring.generate(), parseHint(cluster.hearth), new Set(), new Set()];
+  const [key, home, silent] = [Keyring.generate(), parseHint(cluster.hearth), new Set()];
   const faulty: Transport = {
-    addresses: (server) => (uncallable.has(server.server) ? [] : transport.addresses(server)),
+    addresses: (server) => transport.addresses(server),
     async *call(call) {
       if (silent.has(call.server)) throw new Error("no network");
       yield* transport.call(call);
@@ -119,7 +109,7 @@ async function listed(name: string) {
   const { group, session } = await client.join(await cluster.found(name));
   session.close();
   await client.deposit(name, [group]);
-  return { key, home, silent, uncallable, client, group };
+  return { key, home, silent, client, group };
 }
 
 test("a group that answers only the announcement may have had that key", { timeout: 120_000 }, async (context) => {
@@ -139,38 +129,39 @@ test("a replacement that nobody answers gives no new key", { timeout: 120_000 },
   await assert.rejects(client.replacement([]), { name: "Unreachable" });
 });
 
-test("the user's word drops no home that the transport cannot call", { timeout: 120_000 }, async () => {
-  const [{ key, home, uncallable, client }, other] = [await listed("uncalled"), parseHint(cluster.ember)];
-  const laptop = new Client({ key, transport, home: other, formerHomes: [home] });
-  await laptop.register("uncalled");
-  await laptop.deposit("uncalled", []);
-  await laptop.tellFormerHomes();
-  uncallable.add(other.server);
-  const first = await client.replacementOfAll([]);
-  assert.equal((await first.client.announceKeys(first.groups)).home, null);
-  const second = await first.client.replacement([]);
-  assert.notEqual((await second.client.announceKeys(second.groups)).home, null);
-});
-
-test("a client that does without a home lists its groups at its last", { timeout: 120_000 }, async () => {
+test("a client that does without a home leaves a doubt at its last", { timeout: 120_000 }, async () => {
   const { key, home, client } = await listed("cleared");
-  const phone = new Client({ key, transport, formerHomes: [home] });
-  const group = await phone.found(parseHint(cluster.ember), "Homeless");
-  await phone.deposit("", [group]);
-  const { groups, handle } = await Client.recover(key.phrase ?? assert.fail(), { transport, home });
-  assert.deepEqual([handle, groups.some(({ id }) => id === group.id)], ["cleared", true]);
-  await client.unregister("cleared");
-  await phone.deposit("", [group]);
+  assert.equal((await new Client({ key, transport, formerHomes: [home] }).tellFormerHomes()).size, 0);
+  const found = await Client.recover(key.phrase ?? assert.fail(), { transport, home });
+  assert.deepEqual([found.client.home, found.groups.length, Boolean(found.gap)], [undefined, 1, true]);
+  const next = await client.replacement([]);
+  assert.match(String((await next.client.announceKeys(next.groups)).home), /may not be whole/);
 });
 
-test("an account that is opened again is not taken for whole", { timeout: 120_000 }, async () => {
+test("a recovery says so if the home has lost its list", { timeout: 120_000 }, async () => {
   const { key, home, client } = await listed("reopened");
+  const recover = () => Client.recover(key.phrase ?? assert.fail(), { transport, home });
+  assert.equal((await recover()).gap, null);
   await client.unregister("reopened");
-  const laptop = new Client({ key, transport, home });
-  await laptop.register("reopened");
-  await laptop.deposit("reopened", []);
-  const next = await laptop.replacement([]);
-  assert.ok((await next.client.announceKeys(next.groups)).home, "K1118: the new vault passes for whole");
+  await client.register("reopened");
+  await client.deposit("reopened", []);
+  assert.match(String((await recover()).gap), /may not be whole/);
+});
+
+test("a replaced key neither reads in a group that nobody lists, nor joins one", { timeout: 120_000 }, async () => {
+  const [made, home] = [Keyring.generate(), parseHint(cluster.hearth)];
+  const [key, laptop] = [Keyring.import(made.atHome(home).export()), new Client({ key: made, transport, home })];
+  await laptop.register("unlisted");
+  const phone = new Client({ key, transport, home });
+  const { group, session } = await phone.join(await cluster.found("Unlisted"));
+  session.close();
+  const { client, groups } = await laptop.replacement([]);
+  assert.deepEqual([groups, await client.announceKeys([])], [[], { home: null, groups: new Map() }]);
+  await assert.rejects(group.snapshot(), wrongKey);
+  const link = await cluster.found("Next");
+  await assert.rejects(phone.join(link), /has been replaced/);
+  await assert.rejects(new Client({ key, transport }).join(link), { failure: "UnprovenHome" });
+  await assert.rejects(new Client({ key: key.first, transport }).join(link), /must come with its proof/);
 });
 
 test("a replacement that was cut off leaves no working key", { timeout: 120_000 }, async () => {
@@ -183,69 +174,37 @@ test("a replacement that was cut off leaves no working key", { timeout: 120_000 
   }
 });
 
-/** The same user, once another device has named another home in the group. */
+/** The same user, once another device has moved them to another home. It has told no group. */
 async function moved(name: string) {
   const user = await listed(name);
   const mover = new Client({ key: user.key, transport, home: parseHint(cluster.ember), formerHomes: [user.home] });
   await mover.register(name);
-  await mover.deposit(name, []);
-  await mover.restore(user.group.save()).setHome();
-  return { ...user, mover };
+  assert.equal((await mover.tellFormerHomes()).size, 0);
+  const named = async (client: Client) =>
+    (await client.restore(user.group.save()).snapshot()).streams[0]?.member.profile.home;
+  return { ...user, mover, named };
 }
 
-test("a home that only a roster names holds up every replacement", { timeout: 120_000 }, async () => {
-  const { client } = await moved("unread");
-  const doubtOf = async ({ client, groups }: Recovered) => (await client.announceKeys(groups)).home;
-  for (const _ of [1, 2]) assert.match(String(await doubtOf(await client.replacement([]))), /may not be whole/);
-  assert.equal(await doubtOf(await client.replacementOfAll([])), null);
-  assert.equal(await doubtOf(await client.replacement([])), null);
-});
-
-test("a roster that took the key unread and lost its home leaves a doubt", { timeout: 120_000 }, async (context) => {
-  const doubtOf = async ({ client, groups }: Recovered) => (await client.announceKeys(groups)).home;
-  for (const hasMoved of [true, false]) {
-    const { client, group } = await (hasMoved ? moved : listed)(`unseen-${hasMoved}`);
-    const silence = context.mock.method(Object.getPrototypeOf(group), "laterKey", () =>
-      Promise.reject(new Error("silent")),
-    );
-    const first = await client.replacement([]);
-    silence.mock.restore();
-    assert.match(String(await doubtOf(first)), /silent/);
-    for (const _ of [1, 2])
-      assert.match(String(await doubtOf(await client.replacement([]))), hasMoved ? /may not be whole/ : /^null$/);
-    const last = await (hasMoved ? client.replacementOfAll([]) : client.replacement([]));
-    assert.equal(await doubtOf(last), null);
-    // With every roster read, one that names no home is no sign of another.
-    await last.groups[0]?.write(group.id, { kind: "SetHome", value: null });
-    assert.equal(await doubtOf(await client.replacement([])), null);
-  }
-});
-
-test("a replacement names no home that the user has left on another device", { timeout: 120_000 }, async () => {
-  const { client, mover } = await moved("left");
-  await mover.tellFormerHomes();
+test("a group, a recovery and a replacement each follow a change of home", { timeout: 120_000 }, async () => {
+  const { key, home, client, mover, group, named } = await moved("left");
+  assert.equal(await named(mover), mover.home?.server);
+  const found = await Client.recover(key.phrase ?? assert.fail(), { transport, home });
+  assert.deepEqual([found.client.home, found.groups.map(({ id }) => id), found.gap], [mover.home, [group.id], null]);
   const next = await client.replacement([]);
   assert.deepEqual(await next.client.announceKeys(next.groups), { home: null, groups: new Map() });
-  assert.equal((await next.groups[0]?.snapshot())?.streams[0]?.member.profile.home, null);
+  assert.equal(await named(next.client), mover.home?.server);
 });
 
-knownBug("K904: the former home is named again")(
-  "nor does a page's, which can call no other home",
-  { timeout: 120_000 },
-  async () => {
-    const { key, home, group, mover } = await moved("page");
-    await mover.tellFormerHomes();
-    // A vault's note of a home has no address for browsers, and an authority's card has.
-    const confined: Transport = {
-      addresses: (server) => (server.server === home.server || server.web ? transport.addresses(server) : []),
-      call: (call) => transport.call(call),
-    };
-    const next = await new Client({ key, transport: confined, home }).replacement([group]);
-    assert.deepEqual((await next.client.announceKeys(next.groups)).groups, new Map());
-    const { member } = (await next.groups[0]?.snapshot())?.streams[0] ?? assert.fail();
-    assert.notEqual(member.profile.home, home.server, "K904: the former home is named again");
-  },
-);
+test("a page, which can call no other home, does not name the former one again", { timeout: 120_000 }, async () => {
+  const { key, home, group, mover, named } = await moved("page");
+  // A vault's word on a home has no address for browsers, and an authority's card has.
+  const confined: Transport = {
+    addresses: (server) => (server.server === home.server || server.web ? transport.addresses(server) : []),
+    call: (call) => transport.call(call),
+  };
+  await assert.rejects(new Client({ key, transport: confined, home }).replacement([group]), { failure: "Moved" });
+  assert.equal(await named(mover), mover.home?.server, "K904: the former home is named again");
+});
 
 // Last, since it restores a server that is a home in others.
 test("a device puts back the recovery key and the later key that a loss has undone", { timeout: 240_000 }, async () => {

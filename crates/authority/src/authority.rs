@@ -56,6 +56,7 @@ pub struct Authority {
     pub(crate) listens_since: OnceLock<Instant>,
     pub(crate) promises: Promises,
     pub(crate) start: Start,
+    pub(crate) key_logs: crate::key_logs::KeyLogs,
     pub(crate) relayed_heads: RelayedHeads,
     /// As a standby: what this replica was last sent for each copy, and by whom.
     pub(crate) last_heads: Mutex<BTreeMap<TenureId, (PublicKey, Signed<Statement>)>>,
@@ -95,6 +96,7 @@ impl Authority {
             listens_since: OnceLock::new(),
             promises: Promises::default(),
             start: <_>::default(),
+            key_logs: <_>::default(),
             relayed_heads: RelayedHeads::default(),
             last_heads: Mutex::default(),
             silent_targets: Mutex::default(),

@@ -1,19 +1,14 @@
 //! Brings certificates into a group. Whatever shows one that is news has it committed first, so a
 //! device's next request also makes good what a loss has undone. So does any request of a user whose
-//! later key the server has from elsewhere, which is how a group that no list names gets it.
+//! later key the server has from elsewhere, which is how a user with no home gets it to a group that no list names.
 
-use std::sync::Arc;
-
-use guildhall_machine::{
-    AdminStep, Command, Group, HomeStep, Outcome, Place, Ruling, ServerOrder, TenureId,
-};
+use guildhall_machine::{AdminStep, Command, HomeStep, Outcome, Place, Ruling, ServerOrder};
 use guildhall_protocol::{
-    Addressed, Ask, ByUser, Certificate, Content, Frame, Problem, PublicKey, Refusal, Residence,
-    Signature, Signed,
+    Addressed, Ask, ByUser, Certificate, Content, Problem, PublicKey, Refusal,
 };
-use guildhall_replica::{Answer, COMMAND_BYTES, Floor, Load, bad_request};
+use guildhall_replica::{Answer, COMMAND_BYTES, Floor};
 
-use crate::{Authority, Cut, LocalTenure};
+use crate::{Cut, LocalTenure};
 
 impl Cut {
     /// Whether `ask` may be answered under its key, and by way of `relay`.
@@ -36,7 +31,7 @@ impl LocalTenure {
         let known = known.filter(|it| certificate.is_none_or(|shown| shown.number < it.number));
         // Boxed, because few requests get this far.
         match (known.map(Box::new), certificate) {
-            (Some(known), _) => Box::pin(self.certify_unshown(cut, user, &known)).await,
+            (Some(known), _) => Box::pin(self.certify_unshown(user, &known)).await,
             (_, Some(news)) if cut.group.takes_certificate(user, news) => {
                 Box::pin(self.certify(user, news, home)).await
             }
@@ -48,15 +43,10 @@ impl LocalTenure {
     }
 
     /// Commits a certificate that the server has from elsewhere.
-    async fn certify_unshown(
-        &self,
-        cut: &Cut,
-        user: PublicKey,
-        certificate: &Certificate,
-    ) -> Answer<()> {
-        let residence =
-            self.replica().shards[0].view().vaults.rows().get(&user).and_then(|it| it.residence);
-        let home = self.authority.kept_home(&cut.group, (user, certificate), residence).await;
+    async fn certify_unshown(&self, user: PublicKey, certificate: &Certificate) -> Answer<()> {
+        let vault = self.replica().shards[0].view().vaults.rows().get(&user).cloned();
+        let vault = vault.filter(|it| it.certificate.recovery == certificate.recovery);
+        let home = vault.and_then(|it| it.residence.as_ref()?.server());
         self.certify(user, certificate, home).await
     }
 
@@ -99,7 +89,7 @@ impl LocalTenure {
         Ok(())
     }
 
-    async fn certify(
+    pub(crate) async fn certify(
         &self,
         user: PublicKey,
         certificate: &Certificate,
@@ -132,41 +122,5 @@ impl LocalTenure {
                 return self.note_replacement(&self.recent().await?, user, certificate).await;
             }
         }
-    }
-}
-
-impl Authority {
-    /// The home that `group` names for `user`, if the certificate's key has signed that as their `residence`.
-    pub(crate) async fn kept_home(
-        &self,
-        group: &Group,
-        (user, certificate): (PublicKey, &Certificate),
-        residence: Option<Signature>,
-    ) -> Option<PublicKey> {
-        let named = group.member(&user).and_then(|it| it.profile.home);
-        // It is checked for a stranger too, so the time that it takes shows nobody's home.
-        let value = Residence { user, home: named.unwrap_or(PublicKey::ZERO) };
-        let claim = Signed { value, signature: residence? }.claim(certificate.key);
-        let holds = self.replica.signatures.holds(group.id().group, claim).await;
-        named.filter(|_| holds)
-    }
-
-    /// Takes a certificate from anyone. The answer does not say whether the group knows `user`.
-    pub async fn certify(
-        self: &Arc<Self>,
-        id: TenureId,
-        user: PublicKey,
-        certificate: &Certificate,
-        residence: Option<Signature>,
-    ) -> Answer<Frame> {
-        let (replica, local) = (&self.replica, self.tenure(id));
-        let _ticket = replica.admission.admit(vec![Load::Errands])?;
-        if !replica.signatures.all_hold(id.group, certificate.claims(user).into()).await {
-            return Err(bad_request("the certificate is not signed by its user's keys"));
-        }
-        let cut = local.current().await?;
-        let home = self.kept_home(&cut.group, (user, certificate), residence).await;
-        local.heed(&cut, (user, Some(certificate)), home).await?;
-        Ok(Frame::Done)
     }
 }

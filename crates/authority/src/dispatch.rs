@@ -28,6 +28,7 @@ impl Authority {
         let (authority, own) = (self.clone(), shard.clone());
         self.replica.spawn(async move { authority.promises.follow(own).await });
         if shard.log.status().number == 0 {
+            self.replica.spawn(crate::key_logs::keep_up(self.clone()));
             self.replica.spawn(crate::polling::poll_witnesses(self.clone()));
             self.replica.spawn(crate::runs::record_start(self.clone()));
         }
@@ -128,6 +129,7 @@ impl Authority {
             ReplicaRequest::Vouch { vouch, leaves, asked } => self.take_vouch(vouch, leaves, asked),
             ReplicaRequest::HasStarted if self.has_started() => PeerFrame::Yes,
             ReplicaRequest::Leases { server, round } => leases::relay(&self, server, round).await,
+            ReplicaRequest::SpreadKeys => self.await_key_readers().await,
             ReplicaRequest::HasInquired { log } => {
                 let has_ended =
                     self.inquiries.get(usize::from(log)).is_some_and(|it| it.has_ended());
@@ -160,6 +162,7 @@ impl Authority {
                     None => local.gather((caller, attempt), fragment).await,
                 }
             }
+            PeerRequest::KeyChanges(cursor) => self.key_changes(caller, cursor).await,
             PeerRequest::Relayed { order } => {
                 Ok(one(handoff::show_relayed(&self, caller, order, relayed).await?.to_bytes()))
             }
@@ -221,9 +224,8 @@ impl Authority {
             PeerRequest::Carry { group, chain, parcel } => {
                 self.carry(caller, (group, chain), parcel).await?
             }
-            PeerRequest::Certificates { group, chain, after } => {
-                self.owed_certificates(caller, (group, chain), after).await?
-            }
+            PeerRequest::KeyChanges(_) => return Err(bad_request("that is answered in parts")),
+            PeerRequest::KeyHead(user) => self.key_head(user).await?,
             PeerRequest::News { tenure, chain } => self.take_news(caller, tenure, chain).await?,
             PeerRequest::Dependents { tenure } => self.tenure(tenure).dependents(caller).await?,
             PeerRequest::Foretold { tenure, attempt, rows } => {

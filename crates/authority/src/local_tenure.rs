@@ -28,6 +28,10 @@ pub struct LocalTenure {
     record: Option<Hash>,
     /// What the request brings of its user's home. Unverified.
     pub contact: Option<Arc<Contact>>,
+    /// The same.
+    pub(crate) proof: Option<Arc<guildhall_protocol::HomeProof>>,
+    /// The home that has passed the request on.
+    pub(crate) relay: Option<guildhall_protocol::PublicKey>,
     /// What the caller wants stapled to the answer, if anything.
     pub(crate) wanted: Option<Arc<Wanted>>,
     /// Where the caller's tail goes on after a handoff, if this server is their home.
@@ -41,6 +45,8 @@ impl Authority {
             id,
             record: None,
             contact: None,
+            proof: None,
+            relay: None,
             wanted: None,
             next_hub: None,
         }
@@ -317,6 +323,7 @@ impl LocalTenure {
         if !authentic {
             return Err(bad_request("the request is not signed by its user"));
         }
+        self.pull_keys(cut, ask.value.user, ask.value.via).await?;
         self.heed(cut, ask.value.signer(), ask.value.via).await?;
         let check = |cut: &Cut| ask.value.check_expiry(cut.time);
         if check(cut).is_ok() {

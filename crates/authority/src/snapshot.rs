@@ -75,7 +75,7 @@ fn frame(
 impl LocalTenure {
     /// Join, snapshot and tail. `relay` is the home that passed it on, which carries the tail itself.
     pub async fn open(
-        self,
+        mut self,
         ask: Signed<Ask>,
         relay: Option<PublicKey>,
         mut held: Option<Held>,
@@ -83,6 +83,7 @@ impl LocalTenure {
         let Operation::Open(open) = &ask.value.operation else {
             return Err(bad_request("not an open"));
         };
+        (self.proof, self.relay) = (open.proof.clone().map(Into::into), relay);
         let (user, admission) = (ask.value.user, &self.replica().admission);
         let _turn = self.turn_to_open((&ask, &open.joins), relay).await?;
         let _ticket = admission.admit(vec![Load::Replica])?;

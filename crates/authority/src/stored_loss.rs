@@ -62,7 +62,7 @@ impl Authority {
         let known = Known { rivals: known.rivals, ..chain.clone().into() };
         let salt = self.replica.host.random.bytes();
         let is_late = rescue.as_ref().is_some_and(|it| it.keys_by <= Instant::now());
-        let keys = if is_late { Vec::new() } else { self.lost_keys(copy, &chain).await };
+        let keys = if is_late { Vec::new() } else { self.lost_keys(copy).await };
         let command = match rescue.and_then(|it| it.attempt) {
             Some(attempt) => Command::Rescue { attempt, known, key, salt, missing, keys },
             None => Command::DeclareLoss { known, key, salt, missing, keys },
@@ -98,7 +98,7 @@ impl Authority {
         }
         let shard = replica.shard(group);
         let Some(copy) = shard.view().stopped(group).cloned() else { return self.fate_of(chain) };
-        let keys = self.lost_keys(&copy, chain).await;
+        let keys = self.lost_keys(&copy).await;
         // A standby may have been fed meanwhile.
         let copy = shard.view().stopped(group).cloned().unwrap_or(copy);
         let Ok(missing) = shard.state.missing_texts(&copy).await else {

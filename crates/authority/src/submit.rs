@@ -19,7 +19,8 @@ pub struct CheckedWrites(Vec<(Write, bool)>);
 
 impl LocalTenure {
     /// `home` is the one that passed it on.
-    pub async fn submit(self, submit: Submit, home: Option<PublicKey>) -> Answer {
+    pub async fn submit(mut self, submit: Submit, home: Option<PublicKey>) -> Answer {
+        (self.proof, self.relay) = (submit.proof.clone().map(Into::into), home);
         let turn = self.turn_to_check(&submit.entries, home).await?;
         let admission = &self.replica().admission;
         let cut = self.recent().await?;
@@ -132,8 +133,10 @@ impl LocalTenure {
     ) -> Answer<(ConfirmedCut, Vec<Written>)> {
         for (Write { addressed, .. }, _) in checked.iter().filter(|(_, authentic)| *authentic) {
             let entry = &addressed.entry;
+            self.pull_keys(&recent, entry.author, self.relay).await?;
             self.heed(&recent, (entry.author, entry.annex.signer.certificate()), None).await?;
             self.check_entrance(&recent, addressed)?;
+            self.check_named_home(&recent, addressed).await?;
         }
         let unheard = |cut: &Cut| {
             let outcome = |(write, authentic): &(Write, bool)| {

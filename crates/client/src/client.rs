@@ -9,7 +9,8 @@ use guildhall_host::{Clock, Host, Net, Random};
 use guildhall_link::Link;
 use guildhall_protocol::verify::{AuthorCheck, CheckAll};
 use guildhall_protocol::{
-    Addressed, Card, Charter, GroupId, Hint, Keyring, Profile, PublicKey, SecretKey, Signed,
+    Addressed, Card, Charter, GroupId, Hint, HomeProof, Keyring, Profile, PublicKey, SecretKey,
+    Signed,
 };
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::{Sleep, sleep};
@@ -17,6 +18,7 @@ use tokio::time::{Sleep, sleep};
 use crate::dispatcher::Dispatcher;
 use crate::error::Error;
 use crate::join_log::JoinLog;
+use crate::keys::replacement::Replacing;
 
 /// Links that a client remembers the health of.
 const LINKS_MAX: usize = 256;
@@ -43,7 +45,7 @@ impl From<&Host> for Environment {
 pub struct Options {
     /// The user's home. Requests go through it for as long as it works.
     pub home: Option<Hint>,
-    /// Those that this device had before. The user's other devices may still list groups there.
+    /// Those that the user has left, and that have not been [told](Client::tell_former_homes) so.
     pub former_homes: Vec<Hint>,
     /// The user may have groups that this device lacks, and that no home of theirs lists any more, as
     /// after a recovery with no home. A vault that it begins is then not taken for whole.
@@ -118,18 +120,6 @@ struct Shared {
     cards: Mutex<BTreeMap<PublicKey, Box<Signed<Card>>>>,
 }
 
-/// What was known when a client's key was chosen.
-pub(crate) struct Replacing {
-    /// The user has said that no group is missing.
-    pub is_all_listed: bool,
-    /// Why the stolen device may have the very same key.
-    pub doubt: Option<Error>,
-    /// The groups that did not say which key they had.
-    pub silent: Vec<(GroupId, Error)>,
-    /// The groups that are to name the client's home, if the user may have left that on another device.
-    pub named_in: Option<Vec<GroupId>>,
-}
-
 /// The charters of foundings that did not finish, by server, name and whether history is full.
 type Unfounded = BTreeMap<(PublicKey, String, bool), Signed<Charter>>;
 
@@ -169,8 +159,8 @@ impl Client {
         Self::new(keyring, self.0.environment.clone(), self.options().clone())
     }
 
-    pub(crate) fn with_former_homes(&self, former_homes: Vec<Hint>) -> Self {
-        let options = Options { former_homes, ..self.options().clone() };
+    /// Another client like this one, with other options, such as a new home.
+    pub fn with_options(&self, options: Options) -> Self {
         Self::new(self.keyring().clone(), self.0.environment.clone(), options)
     }
 
@@ -194,6 +184,19 @@ impl Client {
         let home = self.options().home.as_ref().filter(|_| via.is_none())?;
         let is_named = entries.iter().any(|it| it.entry.content.named_home() == Some(home.server));
         is_named.then(|| home.clone())
+    }
+
+    /// What the user's id needs, if one of `entries` sets their home in `group`.
+    pub(crate) fn proof_to_bring(
+        &self,
+        group: GroupId,
+        entries: &[Addressed],
+    ) -> Result<Option<Box<HomeProof>>, Error> {
+        let wide = entries.iter().filter(|it| it.stream == group.stream()).map(|it| &it.entry);
+        let mut own = wide.filter(|it| it.author == self.user() && it.content.sets_home());
+        let Some(entry) = own.next_back() else { return Ok(None) };
+        let home = self.options().home.as_ref().filter(|_| entry.content.named_home().is_some());
+        Ok(self.keyring().home_proof(home, group)?)
     }
 
     pub(crate) fn key(&self) -> &SecretKey {

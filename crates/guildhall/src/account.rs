@@ -6,9 +6,9 @@ use std::sync::Arc;
 use guildhall_client::{CallError, Client, Environment, Error, Fault, Group, Options};
 use guildhall_host::{NetError, SystemClock, SystemRandom};
 use guildhall_net::{HttpNet, NetOptions};
-use guildhall_protocol::limits::ADDRESSES_MAX;
+use guildhall_protocol::limits::{ADDRESSES_MAX, VAULT_NOTES_MAX};
 use guildhall_protocol::verify::VerifiedSnapshot;
-use guildhall_protocol::{Card, Evidence, GroupId, Hint, Phrase, Problem, Refusal};
+use guildhall_protocol::{Card, Evidence, GroupId, Hint, KeyError, Phrase, Problem, Refusal};
 use rustix::fs::{FlockOperation, flock};
 use tokio::time::timeout;
 
@@ -146,10 +146,6 @@ impl Account {
                 "your home has not listed your groups for your recovery phrase: {cause}; later: guildhall key sync"
             ));
         }
-        if self.keys().is_ok_and(|it| it.reach.is_move_untold) {
-            // If the profile cannot be written, they are only told again.
-            _ = self.tell_former_homes().await;
-        }
     }
 
     /// Has the home list the saved groups. That stays due until it has answered.
@@ -160,6 +156,10 @@ impl Account {
         let groups = self.saved_groups(&client)?;
         let deposit = client.deposit(&client.options().name, &groups);
         let answer = match timeout(self.options.outage_limit, deposit).await {
+            Ok(Err(error)) if is_overflow(&error, groups.len()) => {
+                self.output.warn(OVERFLOW);
+                Ok(())
+            }
             Ok(answer) => answer.map_err(Failure::from),
             Err(_) => Err(Failure::new(Kind::Unreachable, "it has not answered in time")),
         };
@@ -184,16 +184,25 @@ impl Account {
         }
     }
 
-    /// Until a former home has the way to this one, a replacement from there misses what is listed here.
-    pub async fn tell_former_homes(&self) -> Outcome {
-        let untold = self.client(None)?.tell_former_homes().await;
-        if untold.is_empty() && self.keys()?.reach.is_move_untold {
-            self.store.update_reach(|reach| reach.is_move_untold = false)?;
+    /// Until a former home has the way to this one, a replacement from there misses the groups that
+    /// name this. It takes the phrase.
+    pub async fn tell_former_homes(&mut self) -> Outcome {
+        let (SavedKeys { keyring, reach, .. }, client) = (self.keys()?, self.client(None)?);
+        if !reach.is_move_untold || keyring.recovery().is_none() {
+            return Ok(());
         }
+        let untold = client.tell_former_homes().await;
+        self.store.update_reach(|reach| {
+            let has_home = client.options().home.is_some();
+            reach
+                .former_homes
+                .retain(|it| !has_home || untold.iter().any(|(own, _)| *own == it.server));
+            reach.is_move_untold = !untold.is_empty();
+        })?;
         for (server, error) in untold {
             self.output.warn(format_args!(
-                "your former home {server:.12} was not told: {}; so that your other devices find all \
-                 your groups, run `guildhall key sync` here later, or on each: guildhall key restore SERVER",
+                "your former home {server:.12} was not told: {}; later run `guildhall --phrase key sync` \
+                 here, or on each of your other devices: guildhall key restore SERVER",
                 Failure::from(error).cause
             ));
         }
@@ -222,12 +231,12 @@ impl Account {
     pub fn options(&self, home: Option<Hint>, name: Option<String>) -> Options {
         let keys = self.keys().ok();
         let protects_ownership = keys.as_ref().is_some_and(|keys| keys.unsaved_phrase.is_none());
-        let Reach { former_homes, may_lack_groups, .. } =
+        let Reach { former_homes, may_lack_groups, has_unfollowed_groups, .. } =
             keys.map(|it| it.reach).unwrap_or_default();
         Options {
+            may_lack_groups: may_lack_groups || has_unfollowed_groups && home.is_some(),
             home,
             former_homes,
-            may_lack_groups,
             name: name.unwrap_or_default(),
             protects_ownership,
             ..self.options.clone()
@@ -382,7 +391,7 @@ impl Account {
     /// Saves what has been verified, and warns of what was worked around and will not mend itself.
     /// A file that cannot be written holds back no warning, and no other group.
     pub fn save(&mut self) -> Outcome {
-        let mut outcome = Ok(());
+        let (mut outcome, mut moved) = (Ok(()), Vec::new());
         for opened in &mut self.opened {
             if opened.is_kept {
                 outcome = outcome.and(opened.file.save(&opened.group));
@@ -394,7 +403,9 @@ impl Account {
             if let Some(card) = opened.card.as_ref().filter(|_| is_fresh) {
                 outcome = outcome.and(follow_home(&self.store, former, card));
             }
-            if has_changed {
+            // That reads every group's file, so it is done once for each server.
+            if has_changed && !moved.contains(&opened.card) {
+                moved.push(opened.card.clone());
                 outcome = outcome.and(self.store.follow_move(&opened.group.state()));
             }
             let home = opened.group.client().profile().home;
@@ -464,6 +475,16 @@ impl Account {
         }
         outcome
     }
+}
+
+/// Said when a home's list has no room for all of a user's groups.
+pub const OVERFLOW: &str = "a home lists at most 1,024 groups and addresses of them, so `key restore` \
+    will lack some of yours; open those with: guildhall group show ID --server SERVER";
+
+/// Whether `error` says that a list of so many `groups` does not fit.
+pub fn is_overflow(error: &Error, groups: usize) -> bool {
+    *error == KeyError::PartialList.into()
+        || matches!(error, Error::Full { .. }) && groups + 2 >= VAULT_NOTES_MAX
 }
 
 /// Takes the home's new addresses from the card of a group that it governs. An address that the

@@ -139,6 +139,9 @@ pub fn content_json(content: &Content) -> (&'static str, Value) {
         Content::BeginChannel(history) => {
             ("begin_channel", json!({ "history": policy_name(*history) }))
         }
+        Content::Rehome { user, residence, .. } => {
+            ("rehome", json!({ "user": user, "home": residence.server() }))
+        }
         Content::Upgrade => ("upgrade", json!({})),
         Content::Offer { user } => about("offer", user),
         Content::Accept => ("accept", json!({})),
@@ -270,6 +273,9 @@ impl Names {
                 format!("{done} the channel {}", short(channel))
             }
             Content::BeginChannel(_) => "began the channel".into(),
+            Content::Rehome { user, .. } => {
+                format!("noted that {} has changed their home", self.of(user))
+            }
             Content::Upgrade => "moved the stream to a newer format".into(),
             Content::Home { home, .. } => {
                 format!("noted the addresses of the home {}", short(home))

@@ -128,6 +128,9 @@ impl From<Error> for Failure {
                 .next("ask its operator to add your key (`guildhall key show`) under [allow]"),
             Error::Keys(KeyError::NeedsPhrase) => failure(Kind::Usage).next("repeat the command with --phrase"),
             Error::Keys(KeyError::Outdated) | Error::Refused(Refusal::WrongKey(_)) => { failure(Kind::Refused).next("guildhall key restore") }
+            Error::Keys(KeyError::UnprovenHome) => failure(Kind::Usage).next(
+                "guildhall key restore SERVER; or, only if you have never had a home, add --phrase",
+            ),
             Error::Keys(KeyError::OtherPhrase | KeyError::NeedsHome) => failure(Kind::Usage),
             Error::LostRemovals => failure(Kind::Refused)
                 .next("see `guildhall lost GROUP`, and repeat that with --repeat or --dismiss"),

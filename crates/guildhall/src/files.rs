@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use guildhall_host::{Disk, Random, SystemDisk, SystemRandom};
-use guildhall_protocol::{Hash, SecretKey};
+use guildhall_protocol::SecretKey;
 use tempfile::NamedTempFile;
 
 use crate::failure::{Failure, OrFail, Outcome};
@@ -96,14 +96,13 @@ pub fn create_key(path: &Path) -> Outcome<SecretKey> {
 
 /// Saves a key in a new file.
 pub fn save_key(path: &Path, key: &SecretKey) -> Outcome {
-    create(path, format!("{}\n", hex::encode(key.seed())).as_bytes())
+    create(path, format!("{}\n", key.to_text()).as_bytes())
 }
 
 /// Reads a key file, unless other users could have read it too.
 pub fn read_key(path: &Path) -> Outcome<SecretKey> {
     check_private(path)?;
-    let seed: Hash = read_text_file(path)?.parse().at("read the key", path)?;
-    Ok(SecretKey::from_seed(seed.0))
+    read_text_file(path)?.parse().at("read the key", path)
 }
 
 /// Fails if other users could read the keys in a file. Root may let a group read one: that is how

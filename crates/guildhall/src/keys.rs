@@ -24,7 +24,7 @@ pub struct SavedKeys {
 /// What a replacement must know to reach all the user's groups.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Reach {
-    /// The profile's earlier homes, where the user's other devices may still list groups.
+    /// Earlier homes that may lack the way to the present one. With no home, also the last.
     pub former_homes: Vec<Hint>,
     /// The profile was restored with no home, so it has only the groups that were opened since.
     pub may_lack_groups: bool,
@@ -33,6 +33,9 @@ pub struct Reach {
     /// Groups that the user has had this profile forget. Their homes still list them.
     #[serde(default)]
     pub forgotten: BTreeSet<GroupId>,
+    /// One of those was forgotten while the profile had no home.
+    #[serde(default)]
+    pub has_unfollowed_groups: bool,
     /// A former home may not have the way to the present one.
     #[serde(default)]
     pub is_move_untold: bool,
@@ -145,6 +148,16 @@ impl Store {
             self.update_reach(|reach| reach.is_move_untold = true)?;
         }
         self.set_home(home)
+    }
+
+    /// Has the keys name `home` and no other. A change takes the `phrase`, unless that is still here.
+    pub fn settle_keys(&self, home: Option<&Hint>, phrase: Option<&Phrase>) -> Outcome {
+        let settled = |keys: Option<SavedKeys>| {
+            let keys = keys.ok_or_else(|| Failure::local("the profile's key is gone"))?;
+            let keyring = keys.clone().unlocked(phrase.cloned())?.at_home(home);
+            Ok(SavedKeys { keyring: keyring.map_err(Error::from)?, ..keys })
+        };
+        self.update_keys(settled).map(drop)
     }
 
     /// Makes a new user, unless another command has just done so.

@@ -3,7 +3,9 @@
 //! The authority's check of a signature is no substitute: it may be a former one that lies, and it
 //! has seen every ask that the user sent through this home.
 
-use guildhall_protocol::{Ask, ByUser, GroupId, Lookup, Problem, PublicKey, Secret, Signed};
+use guildhall_protocol::{
+    Addressed, Ask, ByUser, Entry, GroupId, Lookup, Problem, PublicKey, Secret, Signed,
+};
 use guildhall_serving::{Answer, Load, bad_request};
 
 use crate::Home;
@@ -74,6 +76,27 @@ impl Home {
         if !all_in() {
             directory.confirm_accounts(users.clone().collect()).await?;
             all_in().then_some(()).ok_or(Problem::NotRegistered)?;
+        }
+        Ok(())
+    }
+
+    /// Refuses an entry by which a key that has been replaced, or a user who has left, would enter a group
+    /// with this home. An authority that does not follow this home yet then need not ask it first.
+    pub(crate) fn check_entering(
+        &self,
+        group: GroupId,
+        entries: &[Addressed],
+    ) -> Result<(), Problem> {
+        let wide = entries.iter().filter(|it| it.stream == group.stream()).map(|it| &it.entry);
+        let is_own = |it: &&Entry| it.content.named_home() == Some(self.base.server());
+        for entry in wide.filter(|it| it.admits().is_some()).filter(is_own) {
+            match self.base.directory.key_change(&entry.author) {
+                Some(change) if change.number > entry.keys().number => {
+                    return Err(Problem::replaced_key());
+                }
+                Some(change) if change.has_left => return Err(Problem::NotRegistered),
+                _ => {}
+            }
         }
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use guildhall_machine::Known;
-use guildhall_protocol::{Card, ChainPart, GroupId, Problem, PublicKey, Signed};
+use guildhall_protocol::{Card, ChainPart, GroupId, KeyChange, Problem, PublicKey, Signed};
 use guildhall_serving::Notice;
 use tokio::sync::broadcast;
 
@@ -22,6 +22,11 @@ pub trait Directory: Send + Sync + 'static {
 
     /// Whether `user` is registered.
     fn has_account(&self, user: &PublicKey) -> bool;
+
+    /// What the server lists of the key log of `user`, if that has moved on.
+    fn key_change(&self, _user: &PublicKey) -> Option<KeyChange> {
+        None
+    }
 
     /// Afterwards [`Self::known`] has all that the server had filed of `group` before the call.
     fn confirm_group(&self, group: GroupId) -> BoxFuture<'_, Result<(), Problem>>;

@@ -39,6 +39,16 @@ impl Carried {
         Arc::new(Passed { request, wanted: wanted.clone() })
     }
 
+    fn entries(&self) -> &[guildhall_protocol::Addressed] {
+        match self {
+            Self::Submit(submit) => &submit.entries,
+            Self::Ask(ask) => match &ask.as_ask().value.operation {
+                Operation::Open(open) => &open.joins,
+                _ => &[],
+            },
+        }
+    }
+
     fn is_join(&self) -> bool {
         matches!(self, Self::Ask(ask) if joiner(&ask.as_ask().value).is_some())
     }
@@ -88,6 +98,7 @@ impl Home {
             }
         };
         let Lookup { group, known: mut had, tenure: mut least, mut last, .. } = lookup.value;
+        self.check_entering(group, request.entries())?;
         let (mut user, mut failure) = (None, Reply::from(Problem::UnknownGroup));
         // Each round asks a later tenure than the last, so the chain's length bounds them.
         loop {

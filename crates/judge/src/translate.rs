@@ -186,6 +186,10 @@ fn content_fact(users: &mut impl Numbering, stream: StreamId, entry: Option<&Ent
             full_history: *history == Policy::Full,
             format: *version,
         },
+        Content::Rehome { user, recovery, residence } => {
+            let (recovery, home) = (protocol::recovery_id(*user, *recovery), residence.server());
+            Fact::Rehome(users.number(user), (recovery.0, home.map(|it| it.0)).into())
+        }
         Content::Upgrade => Fact::Upgrade,
         Content::Close(closing) => Fact::Close(users.number(&closing.user)),
         Content::Seal { .. } => Fact::Seal,

@@ -28,14 +28,19 @@ impl View {
     pub fn opening_gap(&self, user: PublicKey, said: Option<Gap>) -> Option<Gap> {
         let signs = [Subject::LostVault(None), lost_vault(user)];
         let has_gap = said? != Gap::Unknown || signs.iter().any(|it| self.rulings.contains_key(it));
-        (has_gap && !self.vaults.rows().contains_key(&user)).then_some(Gap::Unlisted)
+        (has_gap && !self.vaults.rows().contains_key(&user))
+            .then_some(said.filter(|it| *it == Gap::Unfollowed).unwrap_or(Gap::Unlisted))
     }
 
     /// The user's vault once `added` is in it, unless that changes nothing.
     pub fn after_deposit(&self, added: &Vault) -> Result<Option<Vault>, Problem> {
-        self.accounts.has(&added.user).then_some(()).ok_or(Problem::NotRegistered)?;
-        // Another user's vault under the same recovery key refuses it.
         let held = self.vaults.rows().get(&added.user);
+        // The head of a key log goes on after its account.
+        let is_head = held.is_some_and(|it| it.residence.is_some())
+            && added.residence.is_some()
+            && added.notes.iter().all(|it| held.is_some_and(|held| held.notes.contains(it)));
+        (is_head || self.accounts.has(&added.user)).then_some(()).ok_or(Problem::NotRegistered)?;
+        // Another user's vault under the same recovery key refuses it.
         let held = held.or_else(|| self.vaults.by_recovery(&added.certificate.recovery));
         let merged = held.map_or(added, Arc::as_ref).merged(added)?;
         Ok(held.is_none_or(|held| **held != merged).then_some(merged))
@@ -69,7 +74,10 @@ impl View {
             if self.vaults.rows().contains_key(&user) && self.rules().has(Rule::LostVaults) {
                 self.rulings.insert(lost_vault(user), Ruling::default());
             }
-            self.vaults.remove(&user);
+            match self.vaults.rows().get(&user).and_then(|it| it.closed()) {
+                Some(closed) => self.vaults.insert(closed.into()),
+                None => self.vaults.remove(&user),
+            }
             self.vaults.closures += 1;
         }
         if self.accounts.has(&user) { Outcome::Rejected } else { Outcome::Done }

@@ -246,6 +246,13 @@ pub enum HomeStep {
     },
     /// The operator has given up the homes that were told, until each is told again.
     Silent,
+    /// Gives a member the home that their recovery key has named, if that is another.
+    Rehome {
+        user: PublicKey,
+        recovery: PublicKey,
+        residence: Box<guildhall_protocol::Residence>,
+        salt: Salt,
+    },
 }
 
 /// The outgoing server's steps. `tenure` is the one that ends.

@@ -3,7 +3,7 @@
 //! A thief of a first key can appoint a recovery key too, and no server can tell whose is whose. So
 //! each recovery key ends only the first key and its own earlier ones, and never the user's later key.
 
-use guildhall_protocol::{Block, Blocked, Certificate, Keys, Problem, PublicKey, RecoveryId};
+use guildhall_protocol::{Certificate, Keys, Problem, PublicKey, RecoveryId};
 
 use crate::{Subject, View};
 
@@ -58,7 +58,7 @@ impl View {
             known.number > shown.number && (shown.number == 0 || known.recovery == shown.recovery)
         };
         match noted.chain(at_home).any(ends_it) {
-            true => Err(Problem::Blocked(Block { what: Blocked::Key, reason: String::new() })),
+            true => Err(Problem::replaced_key()),
             false => Ok(()),
         }
     }

@@ -488,7 +488,11 @@ impl Sequencer<'_> {
         // Also one who enters the group may have a tail here, opened through a replica that is ahead.
         let admitted = entry.admits();
         let is_profile = entry.content.changes_profile();
-        let mover = entry.admits().or(entry.ends_reads()).or(is_profile.then_some(entry.author));
+        let mover = entry
+            .admits()
+            .or(entry.ends_reads())
+            .or(is_profile.then_some(entry.author))
+            .or(entry.rehomes());
         let mover = mover.filter(|_| id == tenure.id.group.stream());
         let home_of_mover = |group: &Group| group.member(&mover?)?.profile.home;
         let is_newcomer = entry.admits().is_some();

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use guildhall_protocol::{Gap, GroupId, PublicKey, Vault};
+use guildhall_protocol::{Gap, PublicKey, Vault};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
@@ -17,8 +17,6 @@ pub struct Vaults {
     pub(crate) closures: u64,
     /// The rest follows from the rows, and is never stored.
     users: OrdMap<PublicKey, PublicKey>,
-    owed: OrdMap<(GroupId, PublicKey), u32>,
-    owed_to_all: OrdMap<PublicKey, u32>,
     bytes: u64,
 }
 
@@ -26,7 +24,8 @@ pub struct Vaults {
 fn footprint(vault: &Vault) -> u64 {
     let notes: usize = vault.notes.iter().map(|note| 96 + note.bytes.len()).sum();
     let markers = vault.markers.as_ref().map_or(0, |it| it.bytes.len());
-    (784 + markers + notes + 192 * vault.groups.len()) as u64
+    let home = vault.residence.iter().flat_map(|it| &it.home).flat_map(|it| &it.addresses);
+    (912 + markers + notes + home.map(|it| 32 + it.len()).sum::<usize>()) as u64
 }
 
 impl Vaults {
@@ -39,27 +38,10 @@ impl Vaults {
         self.rows.get(self.users.get(recovery)?)
     }
 
-    /// The number of each certificate that a group is to have.
-    pub fn owed(&self) -> &OrdMap<(GroupId, PublicKey), u32> {
-        &self.owed
-    }
-
-    /// The same for users who have replaced their key since the home lost a part of their list. Any
-    /// group that it knows may be theirs.
-    pub fn owed_to_all(&self) -> &OrdMap<PublicKey, u32> {
-        &self.owed_to_all
-    }
-
-    /// Those whose certificate `group` is to have, for either reason.
-    pub fn users_owing(&self, group: GroupId) -> impl Iterator<Item = PublicKey> {
-        let listed = self.owed.range((group, PublicKey::ZERO)..=(group, PublicKey([0xff; 32])));
-        listed.map(|((_, user), _)| user).chain(self.owed_to_all.keys()).copied()
-    }
-
     /// The log has gone back, so each may have lost notes.
     pub(crate) fn mark_restored(&mut self) {
         for vault in self.rows.clone().values() {
-            if !matches!(vault.gap, Some(Gap::Restored(_))) {
+            if !matches!(vault.gap, Some(Gap::Restored(_) | Gap::Unfollowed)) {
                 let gap = Some(Gap::Restored(vault.certificate.number));
                 self.insert(Vault { gap, ..Vault::clone(vault) }.into());
             }
@@ -76,13 +58,9 @@ impl Vaults {
     }
 
     pub(crate) fn insert(&mut self, vault: Arc<Vault>) {
-        let Vault { user, certificate, groups, .. } = &*vault;
+        let Vault { user, certificate, .. } = &*vault;
         self.remove(user);
         self.users.insert(certificate.recovery, *user);
-        self.owed.extend(groups.iter().map(|group| ((*group, *user), certificate.number)));
-        if matches!(vault.gap, Some(Gap::Restored(number)) if number < certificate.number) {
-            self.owed_to_all.insert(*user, certificate.number);
-        }
         self.bytes += footprint(&vault);
         self.rows.insert(*user, vault);
     }
@@ -90,8 +68,6 @@ impl Vaults {
     pub(crate) fn remove(&mut self, user: &PublicKey) {
         let Some(vault) = self.rows.remove(user) else { return };
         self.users.remove(&vault.certificate.recovery);
-        vault.groups.iter().for_each(|group| _ = self.owed.remove(&(*group, *user)));
-        self.owed_to_all.remove(user);
         self.bytes -= footprint(&vault);
     }
 }

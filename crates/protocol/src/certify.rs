@@ -4,7 +4,8 @@
 
 use crate::fold::require;
 use crate::{
-    Certificate, Content, Entry, FORMAT_3, Keys, Member, PublicKey, Refusal, Signer, State,
+    Certificate, Content, Entry, FORMAT_3, Keys, Member, PublicKey, Refusal, Residence, Signer,
+    State, recovery_id,
 };
 
 impl Entry {
@@ -22,6 +23,11 @@ impl Entry {
             }
             _ => self.shuts_out(),
         }
+    }
+
+    /// Whose home it changes, beside an author's own.
+    pub fn rehomes(&self) -> Option<PublicKey> {
+        if let Content::Rehome { user, .. } = self.content { Some(user) } else { None }
     }
 
     /// Whom it removes, or in whose name it closes a circle.
@@ -76,6 +82,18 @@ impl State {
         let old = self.roster.get(&user).map(|it| it.keys).or_else(absent);
         let new = certificate.keys(user);
         old.is_some_and(|old| old != new) && self.keys(&user).admit(new)
+    }
+
+    /// Whether `residence` may be committed: it must be a member's by their recovery key, and name another home.
+    pub fn takes_residence(
+        &self,
+        user: PublicKey,
+        recovery: PublicKey,
+        residence: &Residence,
+    ) -> bool {
+        self.roster.get(&user).is_some_and(|row| row.profile.home != residence.server())
+            && self.keys(&user).recovery == Some(recovery_id(user, recovery))
+            && residence.within_limits()
     }
 
     /// Those in the row of whoever `entry` admits. An author's follow from the entry alone, so that a

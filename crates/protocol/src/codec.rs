@@ -124,6 +124,10 @@ pub enum Tag {
     Relisting = 98,
     VaultList = 99,
     Residence = 100,
+    Binding = 101,
+    HomeProof = 102,
+    /// Only a user computes it.
+    NamerSeed = 103,
     Vouch = 50,
     VouchLeaf = 51,
     VouchNode = 52,

@@ -131,6 +131,9 @@ impl State {
             | Content::CertifyAtHome { user, certificate } => {
                 self.certify(*user, certificate.keys(*user), &entry.content, position)
             }
+            Content::Rehome { user, residence, .. } => {
+                self.roster.update(user, |member| member.profile.home = residence.server())
+            }
             Content::PauseInvite { key, is_paused } => {
                 self.invites.update(key, |invite| invite.gate.is_paused = *is_paused)
             }

@@ -107,6 +107,9 @@ pub enum Content {
     Channel(crate::ChannelChange),
     /// By the authority: position 0 of a channel that has just been listed.
     BeginChannel(Policy),
+    /// By the authority: the `recovery` key of `user` has given them another home, or none. Group-wide
+    /// stream only.
+    Rehome { user: PublicKey, recovery: PublicKey, residence: Box<crate::Residence> },
 }
 
 /// The part of an entry's kind that its commit id shows even after a purge.
@@ -157,9 +160,18 @@ impl Content {
                 | Self::Loss { .. }
                 | Self::Certify { .. }
                 | Self::CertifyAtHome { .. }
+                | Self::Rehome { .. }
                 | Self::Standby(_)
                 | Self::BeginChannel(_)
                 | Self::Missing { .. }
+        )
+    }
+
+    /// Whether, in the group-wide stream, it gives its author a home or says that they have none.
+    pub fn sets_home(&self) -> bool {
+        matches!(
+            self,
+            Self::Create { .. } | Self::Join { .. } | Self::SetProfile(_) | Self::SetHome(_)
         )
     }
 
@@ -397,7 +409,15 @@ impl Entry {
             | Content::CertifyAtHome { user, certificate } => Some(certificate.claims(*user)),
             _ => None,
         };
-        own.under(self.annex.signer.certificate()).chain(certified.into_iter().flatten())
+        let moved = match &self.content {
+            Content::Rehome { user, recovery, residence } => {
+                Some(residence.claim(*user, *recovery))
+            }
+            _ => None,
+        };
+        own.under(self.annex.signer.certificate())
+            .chain(certified.into_iter().flatten())
+            .chain(moved)
     }
 
     /// Whether [those](Self::author_claims) hold.

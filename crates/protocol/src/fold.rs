@@ -369,6 +369,9 @@ impl State {
                 self.takes_certificate(user, certificate)
                     && (tip.is_group_wide() || certificate.number > 0)
             }
+            Content::Rehome { user, recovery, ref residence } => {
+                tip.is_group_wide() && self.takes_residence(user, recovery, residence)
+            }
             Content::Home { home, ref contacts } => {
                 tip.is_group_wide()
                     && !contacts.is_empty()

@@ -30,6 +30,7 @@ impl Content {
                 FORMAT_3..=FORMAT_VERSION
             }
             Self::Channel(_) | Self::BeginChannel(_) => crate::FORMAT_4..=FORMAT_VERSION,
+            Self::Rehome { .. } => crate::FORMAT_4..=FORMAT_VERSION,
             Self::Add { .. } => FORMAT_1..=FORMAT_1,
             _ => FORMAT_1..=FORMAT_VERSION,
         }

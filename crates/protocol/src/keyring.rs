@@ -1,14 +1,18 @@
 //! The keys that one device holds for its user.
 
+use curve25519_dalek::Scalar;
 use serde::{Deserialize, Serialize};
 
+use crate::ending::extended;
 use crate::{
-    Certificate, Content, Cosignature, Entry, GroupId, Keys, Note, Phrase, PublicKey, Sealed,
-    SecretKey, Signer, StreamId, Tagged, Vault,
+    Binding, Certificate, Content, Cosignature, Ending, Entry, GroupId, Hash, Hint, HomeProof,
+    Keys, Note, Phrase, PublicKey, Residence, Sealed, SecretKey, Signature, Signer, StreamId,
+    Tagged, Vault,
 };
 
 /// A user's keys. It is secret, and serializes without the phrase.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Keyring {
     /// Once it is replaced it still signs charters, and a chain's move to the recovery key.
     first: SecretKey,
@@ -17,8 +21,40 @@ pub struct Keyring {
     certificate: Option<Box<Certificate>>,
     /// The first key for the home to keep, if it does not follow from the phrase.
     escrow: Option<Sealed>,
+    #[serde(default)]
+    bound: Option<Box<Bound>>,
     #[serde(skip)]
     phrase: Option<Phrase>,
+}
+
+/// What a device needs for the [`HomeProof`]s of a bound id.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Bound {
+    binding: Binding,
+    /// Only while the user has no home.
+    namer: Option<SecretKey>,
+    /// With the namer's signature.
+    home: Option<(Hint, Signature)>,
+}
+
+type Packed = (Hash, Hash, Option<Box<Certificate>>, Ending<Sealed, Box<Bound>>);
+
+extended!(Keyring);
+
+impl Keyring {
+    fn packed(&self) -> Packed {
+        let ending = Ending::new(self.escrow.clone(), self.bound.clone());
+        (Hash(*self.first.seed()), Hash(*self.signing.seed()), self.certificate.clone(), ending)
+    }
+
+    fn unpacked((first, signing, certificate, ending): Packed) -> Self {
+        let (escrow, bound) = ending.split();
+        let [first, signing] = [first, signing].map(|it| match bound.is_some() && it == first {
+            true => SecretKey::from_scalar(Scalar::from_bytes_mod_order(it.0)),
+            false => SecretKey::from_seed(it.0),
+        });
+        Self { first, signing, certificate, escrow, bound, phrase: None }
+    }
 }
 
 /// Why a phrase does not give the keys that were asked for.
@@ -41,7 +77,7 @@ pub enum KeyError {
     OtherRecovery,
     /// The home has refused the signing key.
     #[error(
-        "your home knows a later key of yours, or another recovery key; restore this device from your phrase"
+        "your home knows a later key or home of yours, or another recovery key; restore this device from your phrase"
     )]
     Outdated,
     /// No number is left.
@@ -57,35 +93,47 @@ pub enum KeyError {
         "this device has no home and no group to take a new key; name your home, or open a group"
     )]
     NobodyToTell,
+    /// The keyring cannot [name](Keyring::at_home) the client's home, or say that there is none.
+    #[error(
+        "this device cannot show a group which home is yours; restore it from your home, or give your recovery phrase"
+    )]
+    UnprovenHome,
 }
 
 /// A user who has no recovery key.
 impl From<SecretKey> for Keyring {
     fn from(first: SecretKey) -> Self {
-        Self { signing: first.clone(), first, certificate: None, escrow: None, phrase: None }
+        let (certificate, escrow, bound, phrase) = (None, None, None, None);
+        Self { signing: first.clone(), first, certificate, escrow, bound, phrase }
     }
 }
 
 impl Keyring {
-    /// A new user, from 16 secret random bytes. Have them save the [phrase](Self::phrase).
+    /// A new user, from 16 secret random bytes. Have them save the [phrase](Self::phrase), and
+    /// store the keyring [at their home](Self::at_home) once they have one.
     pub fn generate(random: [u8; 16]) -> Self {
-        let phrase = Phrase::new(random, false);
-        Self::of(phrase.signing(0), phrase, 0)
+        let keyring = Self::restore(&Phrase::new(random, false), None);
+        keyring.and_then(|it| it.at_home(None)).expect("the phrase gives every key")
     }
 
     /// The same user with a recovery key, whose phrase comes from 16 secret random bytes.
     pub fn with_recovery(&self, random: [u8; 16]) -> Result<Self, KeyError> {
-        match self.certificate {
-            None => Ok(Self::of(self.first.clone(), Phrase::new(random, true), 0)),
-            Some(_) => Err(KeyError::OtherRecovery),
+        match self.certificate.is_some() || self.user().is_bound() {
+            false => Ok(Self::of(self.first.clone(), Phrase::new(random, true), 0)),
+            true => Err(KeyError::OtherRecovery),
         }
     }
 
     /// The keys of the user with `phrase`, by what their home keeps. Without that, it is their first key.
     pub fn restore(phrase: &Phrase, vault: Option<&Vault>) -> Result<Self, KeyError> {
-        let derived = (!phrase.is_added()).then(|| phrase.signing(0));
+        let (derived, binding) = phrase.first().unzip();
+        let bound =
+            binding.flatten().map(|binding| Bound { binding, namer: None, home: None }.into());
         let Some(vault) = vault else {
-            return Ok(Self::of(derived.ok_or(KeyError::NeedsHome)?, phrase.clone(), 0));
+            return Ok(Self {
+                bound,
+                ..Self::of(derived.ok_or(KeyError::NeedsHome)?, phrase.clone(), 0)
+            });
         };
         let recovery = phrase.recovery();
         let escrowed = vault.notes.iter().find_map(|sealed| match sealed.open(&recovery)? {
@@ -93,9 +141,10 @@ impl Keyring {
             _ => None,
         });
         let first = derived.or(escrowed).ok_or(KeyError::NoAccount)?;
-        let keyring = Self::of(first, phrase.clone(), vault.certificate.number);
+        let keyring = Self { bound, ..Self::of(first, phrase.clone(), vault.certificate.number) };
         // Signing is deterministic, so this checks that the home has not made the number up.
-        let is_true = keyring.certificate() == Some(&vault.certificate);
+        let is_true = keyring.certificate() == Some(&vault.certificate)
+            && vault.residence.iter().all(|it| it.claim(keyring.user(), recovery.public()).holds());
         is_true.then_some(keyring).ok_or(KeyError::NoAccount)
     }
 
@@ -104,7 +153,49 @@ impl Keyring {
         let signing = if number == 0 { first.clone() } else { phrase.signing(number) };
         let certificate = Certificate::issue(&first, &recovery, number, signing.public());
         let escrow = phrase.is_added().then(|| Note::First(first.clone()).seal(None, &recovery));
-        Self { first, signing, certificate: Some(certificate.into()), escrow, phrase: Some(phrase) }
+        let (certificate, phrase) = (Some(certificate.into()), Some(phrase));
+        Self { first, signing, certificate, escrow, bound: None, phrase }
+    }
+
+    /// These keys for a user who has that `home`. Without the phrase they then name no other, so a thief
+    /// of them must tell each group where to hear of their replacement. A change takes the phrase.
+    pub fn at_home(&self, home: Option<&Hint>) -> Result<Self, KeyError> {
+        let Some(old) = &self.bound else { return Ok(self.clone()) };
+        let (namer, home) = match self.namer() {
+            Some(namer) if home.is_none() => (Some(namer), None),
+            _ => {
+                let proof = self.home_proof(home, GroupId::ZERO)?;
+                (None, proof.and_then(|it| Some((it.home?, it.signature))))
+            }
+        };
+        Ok(Self { bound: Some(Bound { binding: old.binding, namer, home }.into()), ..self.clone() })
+    }
+
+    fn namer(&self) -> Option<SecretKey> {
+        self.bound.as_ref()?.namer.clone().or_else(|| Some(self.phrase()?.namer()))
+    }
+
+    /// What a bound id needs for an entry in `group` that names `home`, or none.
+    pub fn home_proof(
+        &self,
+        home: Option<&Hint>,
+        group: GroupId,
+    ) -> Result<Option<Box<HomeProof>>, KeyError> {
+        let Some(bound) = &self.bound else { return Ok(None) };
+        let kept = bound.home.clone().filter(|it| Some(it.0.server) == home.map(|it| it.server));
+        let is_exact = kept.as_ref().is_some_and(|it| Some(&it.0) == home);
+        let (home, signature) = match (kept, (!is_exact).then(|| self.namer()).flatten()) {
+            (_, Some(namer)) => (home.cloned(), namer.sign_digest(&HomeProof::digest(home, group))),
+            (Some((home, signature)), None) => (Some(home), signature),
+            (None, None) => return Err(KeyError::UnprovenHome),
+        };
+        Ok(Some(HomeProof { binding: bound.binding, home, signature }.into()))
+    }
+
+    /// The recovery key's word that `home`, or none, is the user's. It takes the phrase.
+    pub fn residence(&self, serial: u64, home: Option<Hint>) -> Result<Residence, KeyError> {
+        let recovery = self.phrase().ok_or(KeyError::NeedsPhrase)?.recovery();
+        Ok(Residence::new((self.user(), &recovery), serial, home))
     }
 
     /// These keys with the phrase, which replaces keys and signs for an owner in the chain.
@@ -119,7 +210,7 @@ impl Keyring {
     pub fn replacement(&self, highest: u32) -> Result<Self, KeyError> {
         let phrase = self.phrase.clone().ok_or(KeyError::NeedsPhrase)?;
         let number = highest.max(self.keys().number).checked_add(1).ok_or(KeyError::Exhausted)?;
-        Ok(Self::of(self.first.clone(), phrase, number))
+        Ok(Self { bound: self.bound.clone(), ..Self::of(self.first.clone(), phrase, number) })
     }
 
     /// The user.
@@ -194,7 +285,6 @@ impl Keyring {
             user: self.user(),
             certificate,
             notes,
-            groups: Vec::new(),
             markers: None,
             gap: None,
             residence: None,

@@ -1,15 +1,17 @@
 //! Ed25519 under one validity rule: ZIP-215, with small-order public keys refused.
 
+use std::str::FromStr;
 use std::sync::{Arc, LazyLock};
 
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
+use curve25519_dalek::Scalar;
 use curve25519_dalek::constants::EIGHT_TORSION;
 use ed25519_zebra::{VerificationKeyBytes, batch};
 use rand_chacha::ChaCha12Rng;
 use rand_chacha::rand_core::SeedableRng;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Hash, PublicKey, Signature, Tag, Tagged, hash};
+use crate::{Hash, ParseIdError, PublicKey, Signature, Tag, Tagged, binding, hash};
 
 /// Keeps these signatures apart from any other use of a key, such as a TLS handshake.
 const PREFIX: &[u8; 10] = b"guildhall\0";
@@ -21,12 +23,16 @@ fn message(digest: &Hash) -> [u8; 42] {
     message
 }
 
+/// Comes before the scalar of a [bound](crate::Binding) id's first key, which has no seed.
+const BOUND: &str = "bound:";
+
 /// A signing key. It serializes as its seed.
 #[derive(Clone)]
 pub struct SecretKey {
     seed: [u8; 32],
     public: PublicKey,
-    pair: Arc<Ed25519KeyPair>,
+    /// Without it, `seed` is a bound id's scalar.
+    pair: Option<Arc<Ed25519KeyPair>>,
 }
 
 impl SecretKey {
@@ -34,7 +40,16 @@ impl SecretKey {
     pub fn from_seed(seed: [u8; 32]) -> Self {
         let pair = Ed25519KeyPair::from_seed_unchecked(&seed).expect("any 32 bytes are a seed");
         let public = pair.public_key().as_ref().try_into().expect("a public key has 32 bytes");
-        Self { seed, public: PublicKey(public), pair: Arc::new(pair) }
+        Self { seed, public: PublicKey(public), pair: Some(Arc::new(pair)) }
+    }
+
+    pub(crate) fn from_scalar(scalar: Scalar) -> Self {
+        Self { seed: scalar.to_bytes(), public: binding::id_of(&scalar), pair: None }
+    }
+
+    /// What a key's file holds.
+    pub fn to_text(&self) -> String {
+        format!("{}{}", if self.pair.is_some() { "" } else { BOUND }, Hash(self.seed))
     }
 
     /// The secret bytes.
@@ -49,7 +64,11 @@ impl SecretKey {
 
     /// Signs a tagged hash. The same digest always gives the same signature.
     pub fn sign_digest(&self, digest: &Hash) -> Signature {
-        let signature = self.pair.sign(&message(digest));
+        let Some(pair) = &self.pair else {
+            let scalar = Scalar::from_bytes_mod_order(self.seed);
+            return binding::sign(&scalar, self.public, &message(digest));
+        };
+        let signature = pair.sign(&message(digest));
         Signature(signature.as_ref().try_into().expect("a signature has 64 bytes"))
     }
 
@@ -67,13 +86,31 @@ impl std::fmt::Debug for SecretKey {
 
 impl Serialize for SecretKey {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        Hash(self.seed).serialize(serializer)
+        match (serializer.is_human_readable(), &self.pair) {
+            (true, _) => self.to_text().serialize(serializer),
+            (false, Some(_)) => Hash(self.seed).serialize(serializer),
+            (false, None) => Err(serde::ser::Error::custom("a bound key has no seed")),
+        }
     }
 }
 
 impl<'de> Deserialize<'de> for SecretKey {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Ok(Self::from_seed(Hash::deserialize(deserializer)?.0))
+        match deserializer.is_human_readable() {
+            true => String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom),
+            false => Ok(Self::from_seed(Hash::deserialize(deserializer)?.0)),
+        }
+    }
+}
+
+impl FromStr for SecretKey {
+    type Err = ParseIdError;
+
+    fn from_str(text: &str) -> Result<Self, ParseIdError> {
+        Ok(match text.split_once(BOUND) {
+            Some((_, it)) => Self::from_scalar(Scalar::from_bytes_mod_order(it.parse::<Hash>()?.0)),
+            None => Self::from_seed(text.parse::<Hash>()?.0),
+        })
     }
 }
 

@@ -7,6 +7,7 @@
 
 mod amendment;
 mod annex;
+mod binding;
 pub mod bounded;
 mod branches;
 mod certificate;
@@ -52,6 +53,7 @@ mod policy;
 mod positions;
 mod refusal;
 mod request;
+mod residence;
 mod roots;
 mod rows;
 mod rules;
@@ -75,6 +77,7 @@ mod window;
 
 pub use amendment::{Amendment, Provision, Provisions, STANDING_CHARTER_VERSION};
 pub use annex::Annex;
+pub use binding::{Binding, HomeProof};
 pub use branches::{Contest, Endorsement};
 pub use certificate::{ByUser, Certificate, Cosignature, Keys, Signer, recovery_id};
 pub use chain::{
@@ -111,7 +114,7 @@ pub use makers::Makers;
 pub use mandate::{Mandate, Terms};
 #[cfg(feature = "planted")]
 pub use map::ROWS_WALKED;
-pub use map::{Both, JOB_ROWS, MapProof, MapProofError, MapValue, MerkleMap, Token};
+pub use map::{Both, JOB_ROWS, MapProof, MapProofError, MapValue, MerkleMap, Token, path_start};
 pub use markers::{Markers, SealedMarkers};
 pub use message::{
     Additions, Mismatch, WIRE_VERSION, decode_message, decode_versioned, decode_weighed,
@@ -133,6 +136,7 @@ pub use request::{
     Ask, CopyChoice, Lookup, MapName, Nonce, Open, Operation, Registration, Relayed, Request,
     Secret, Submit, TailMode, Want,
 };
+pub use residence::{KeyChange, KeyHead, Residence};
 pub use roots::{RootChange, Roots};
 pub use rows::{Gate, Invite, InviteTerms, Member, Origin, Profile, Role};
 pub use rules::{Rule, Rules};
@@ -146,7 +150,7 @@ pub use tick::Tick;
 pub use ties::{InviteTag, invite_tag};
 pub use tip::{LinkFault, Opening, Tip};
 pub use turns::{NO_TURN, Turns};
-pub use vault::{Deposit, Gap, Note, Recall, Relisting, Residence, Sealed, Unregistration, Vault};
+pub use vault::{Deposit, Gap, Note, Recall, Relisting, Sealed, Unregistration, Vault};
 pub use vouch::{Staple, Staples, Vouch, VouchTree, Wanted};
 pub use warrant::{Due, Grantor, Right, Source, Warrants};
 pub use window::Window;

@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use bip39::{Language, Mnemonic};
 
-use crate::{SecretKey, Tag, hash};
+use crate::{Binding, SecretKey, Tag, hash};
 
 const WORDS: usize = 12;
 /// No two words of the list share so many first letters, and people often write down no more.
@@ -16,7 +16,11 @@ const UNSEEN: [char; 4] = ['\u{ad}', '\u{200c}', '\u{200d}', '\u{2060}'];
 
 /// Whoever has it is the user, for good. It is displayed as its words.
 #[derive(Clone, PartialEq, Eq)]
-pub struct Phrase([u8; 16]);
+pub struct Phrase {
+    bytes: [u8; 16],
+    /// Whether the user's id is [bound](crate::Binding). The last bit of the checksum is then flipped.
+    is_bound: bool,
+}
 
 /// Text that is no phrase. No message repeats any of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -36,23 +40,52 @@ impl Phrase {
     /// Its last bit says whether it `is_added` to a first key that does not follow from it.
     pub(crate) fn new(mut random: [u8; 16], is_added: bool) -> Self {
         random[15] = random[15] & !1 | u8::from(is_added);
-        Self(random)
+        Self { bytes: random, is_bound: !is_added }
     }
 
     /// Whether the user's first key is older than the phrase, so that only their home can bring it back.
     pub fn is_added(&self) -> bool {
-        self.0[15] & 1 == 1
+        self.bytes[15] & 1 == 1
     }
 
     /// The recovery key.
     pub fn recovery(&self) -> SecretKey {
-        SecretKey::from_seed(hash(Tag::RecoverySeed, &self.0).0)
+        SecretKey::from_seed(hash(Tag::RecoverySeed, &self.bytes).0)
     }
 
     /// The signing key with that number. All devices that hold the phrase thus make the same one.
     pub(crate) fn signing(&self, number: u32) -> SecretKey {
-        SecretKey::from_seed(hash(Tag::SigningSeed, &(self.0, number)).0)
+        SecretKey::from_seed(hash(Tag::SigningSeed, &(self.bytes, number)).0)
     }
+
+    /// The key that names a bound id's home.
+    pub(crate) fn namer(&self) -> SecretKey {
+        SecretKey::from_seed(hash(Tag::NamerSeed, &self.bytes).0)
+    }
+
+    /// The first key, unless the phrase was added to it, and what its id is made of if that is bound.
+    pub(crate) fn first(&self) -> Option<(SecretKey, Option<Binding>)> {
+        if !self.is_bound {
+            return (!self.is_added()).then(|| (self.signing(0), None));
+        }
+        let secret = hash(Tag::SigningSeed, &(self.bytes, 0u32, true));
+        let (binding, scalar) =
+            Binding::new(secret, self.recovery().public(), self.namer().public());
+        Some((SecretKey::from_scalar(scalar), Some(binding)))
+    }
+
+    fn of(words: &[&str], is_bound: bool) -> Option<Self> {
+        let mnemonic = Mnemonic::parse_in_normalized(Language::English, &words.join(" ")).ok()?;
+        let (entropy, _) = mnemonic.to_entropy_array();
+        let phrase = Self { bytes: std::array::from_fn(|index| entropy[index]), is_bound };
+        Some(phrase).filter(|it| !(is_bound && it.is_added()))
+    }
+}
+
+/// Changes the last word for its neighbour in the list, which differs in the checksum's last bit.
+fn flip(words: &mut [&'static str]) {
+    let (list, last) = (Language::English.word_list(), &mut words[WORDS - 1]);
+    *last = list[usize::from(Language::English.find_word(last).expect("it is of the list")) ^ 1];
 }
 
 fn runs(text: &str, of: fn(&char) -> bool) -> impl Iterator<Item = &str> {
@@ -97,16 +130,21 @@ impl FromStr for Phrase {
             typed = Option::from_iter((1..=WORDS).map(numbered)).unwrap_or(typed);
         }
         let word = |(typed, place)| complete(typed).ok_or(PhraseError::Word(place));
-        let words = typed.into_iter().zip(1..).map(word).collect::<Result<Vec<_>, _>>()?;
-        let mnemonic = Mnemonic::parse_in_normalized(Language::English, &words.join(" "));
-        let (entropy, _) = mnemonic.or(Err(PhraseError::Checksum))?.to_entropy_array();
-        Ok(Self(std::array::from_fn(|index| entropy[index])))
+        let mut words = typed.into_iter().zip(1..).map(word).collect::<Result<Vec<_>, _>>()?;
+        let plain = Self::of(&words, false);
+        flip(&mut words);
+        plain.or_else(|| Self::of(&words, true)).ok_or(PhraseError::Checksum)
     }
 }
 
 impl fmt::Display for Phrase {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        Mnemonic::from_entropy(&self.0).expect("16 bytes are twelve words").fmt(formatter)
+        let mnemonic = Mnemonic::from_entropy(&self.bytes).expect("16 bytes are twelve words");
+        let mut words = Vec::from_iter(mnemonic.words());
+        if self.is_bound {
+            flip(&mut words);
+        }
+        formatter.write_str(&words.join(" "))
     }
 }
 

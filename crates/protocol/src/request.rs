@@ -77,15 +77,6 @@ pub enum Request {
     },
     /// From the owner, to the authority: any amendment that names no standby.
     Amend(Signed<crate::Amendment>),
-    /// From anyone, to the authority: commit this certificate, if it is news. The user keeps their
-    /// home if the certificate's key has signed that as their [`crate::Residence`].
-    Certify {
-        group: GroupId,
-        tenure: u32,
-        user: PublicKey,
-        certificate: Box<Certificate>,
-        residence: Option<crate::Signature>,
-    },
     /// To the user's home: keep this for their recovery phrase.
     Deposit(Signed<crate::Deposit>),
     /// To a home: what is kept for this recovery key.
@@ -180,6 +171,8 @@ pub struct Submit {
     pub entries: Vec<Addressed>,
     /// As [`Open::home`].
     pub home: Option<Hint>,
+    /// As [`Open::proof`].
+    pub proof: Option<Box<crate::HomeProof>>,
     /// See [`Submit::sealed`].
     pub sealed: Option<Box<SealedSignatures>>,
 }
@@ -286,6 +279,8 @@ pub struct Open {
     /// The channels to follow, ascending, each with the mode that a tail has there. The answer
     /// leaves out one that does not exist.
     pub channels: Vec<(StreamId, TailMode)>,
+    /// What a bound id needs for an entry that [sets its home](Content::sets_home).
+    pub proof: Option<Box<crate::HomeProof>>,
 }
 
 /// What a reader wants of one stream beside its head and state.

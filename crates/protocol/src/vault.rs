@@ -11,8 +11,8 @@ use crate::ending::extended;
 use crate::limits::{NOTE_BYTES_MAX, VAULT_NOTES_MAX};
 use crate::markers::SEALED_BYTES;
 use crate::{
-    ByUser, Certificate, Ending, GroupId, Hash, Hint, Problem, PublicKey, SealedMarkers, SecretKey,
-    Signature, Tag, bounded, decode, encode, hash,
+    ByUser, Certificate, GroupId, Hash, Hint, KeyChange, KeyHead, Problem, PublicKey, Residence,
+    SealedMarkers, SecretKey, Signature, Tag, bounded, decode, encode, hash, path_start,
 };
 
 /// One thing that a new device needs.
@@ -25,8 +25,8 @@ pub enum Note {
     Group { id: GroupId, hints: Vec<Hint> },
     /// Their handle at this home.
     Handle(String),
-    /// Another home that a device of theirs has had, and that may list other groups. It has no address
-    /// if only a roster has named it.
+    /// A former home that may lack the way to this one. Releases up to 0.6.0 noted every other home,
+    /// and some with no address.
     Home(Hint),
 }
 
@@ -61,14 +61,16 @@ impl Sealed {
 }
 
 /// Why a vault may lack some of its user's groups.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Gap {
-    /// It had no room for some, or was begun by a device that may not have known them all.
+    /// It had no room for some, or was begun after another was lost.
     Unlisted,
     /// The home has gone back to a time when the signing key had this number.
     Restored(u32),
     /// Only in a deposit: the user may have had a vault here before. The home decides.
     Unknown,
+    /// It was begun by a device that may not have known them all, so some may name no home.
+    Unfollowed,
 }
 
 /// See the module.
@@ -81,15 +83,12 @@ pub struct Vault {
     pub certificate: Certificate,
     /// A signing key only adds to them, so a thief cannot make the user forget a group.
     pub notes: Vec<Sealed>,
-    /// The groups that knew the user before that certificate. The home submits it to each of their
-    /// tenures, so these it must be able to read.
-    pub groups: Vec<GroupId>,
     /// The user's read markers. A deposit that has them adds nothing else, and is answered with those held.
     pub markers: Option<SealedMarkers>,
-    /// Only a [`Relisting`] ends it. In a deposit it counts only if the home has no vault yet.
+    /// Only a [`Relisting`] ends it. In a deposit it counts only with a residence, or if the home has no vault yet.
     pub gap: Option<Gap>,
-    /// The signature of the certificate's key over the user's [`Residence`].
-    pub residence: Option<Signature>,
+    /// The one with the highest serial. A vault that has one outlasts its account, with no list.
+    pub residence: Option<Residence>,
 }
 
 /// A [`Vault`] as it is encoded. The bytes of format 4 mean [`Gap::Unlisted`], since its release marked
@@ -101,25 +100,68 @@ struct Packed {
     #[serde(deserialize_with = "bounded::list::<VAULT_NOTES_MAX, _, _>")]
     notes: Vec<Sealed>,
     #[serde(deserialize_with = "bounded::list::<VAULT_NOTES_MAX, _, _>")]
+    /// Releases up to 0.6.0 had the home submit the certificate to these.
     groups: Vec<GroupId>,
-    end: Ending<SealedMarkers, (Option<Gap>, Option<Signature>)>,
+    end: End,
 }
 
-const OF_FORMAT_4: (Option<Gap>, Option<Signature>) = (Some(Gap::Unlisted), None);
+/// The markers, and what later formats have added.
+#[derive(Serialize, Deserialize)]
+enum End {
+    Absent,
+    Present(SealedMarkers),
+    /// Format 5 had a signing key's word on the home here.
+    Extended(Option<SealedMarkers>, Option<Gap>, Option<Signature>),
+    Resident(Option<SealedMarkers>, Option<Gap>, Residence),
+}
 
 extended!(Vault);
 
 impl Vault {
-    fn unpacked(Packed { user, certificate, notes, groups, end }: Packed) -> Self {
-        let (markers, added) = end.split();
-        let (gap, residence) = added.unwrap_or(OF_FORMAT_4);
-        Self { user, certificate, notes, groups, markers, gap, residence }
+    fn unpacked(Packed { user, certificate, notes, end, .. }: Packed) -> Self {
+        let (markers, gap, residence) = match end {
+            End::Absent => (None, Some(Gap::Unlisted), None),
+            End::Present(markers) => (Some(markers), Some(Gap::Unlisted), None),
+            End::Extended(markers, gap, _) => (markers, gap, None),
+            End::Resident(markers, gap, residence) => (markers, gap, Some(residence)),
+        };
+        Self { user, certificate, notes, markers, gap, residence }
     }
 
     fn packed(&self) -> Packed {
-        let Self { user, certificate, notes, groups, markers, gap, residence } = self.clone();
-        let added = Some((gap, residence)).filter(|it| *it != OF_FORMAT_4);
-        Packed { user, certificate, notes, groups, end: Ending::new(markers, added) }
+        let Self { user, certificate, notes, markers, gap, residence } = self.clone();
+        let end = match residence {
+            Some(residence) => End::Resident(markers, gap, residence),
+            None => End::Extended(markers, gap, None),
+        };
+        Packed { user, certificate, notes, groups: Vec::new(), end }
+    }
+
+    /// The head of the user's key log.
+    pub fn head(&self) -> KeyHead {
+        KeyHead { certificate: self.certificate.clone(), residence: self.residence.clone() }
+    }
+
+    /// Whether the user has left `home`, which keeps this.
+    pub fn has_left(&self, home: PublicKey) -> bool {
+        self.residence.as_ref().is_some_and(|it| it.server() != Some(home))
+    }
+
+    /// What `home` lists of it.
+    pub fn change_at(&self, home: PublicKey) -> Option<KeyChange> {
+        let number = self.certificate.number;
+        (number > 0 || self.residence.is_some()).then(|| KeyChange {
+            user: path_start(&self.user),
+            number,
+            has_left: self.has_left(home),
+        })
+    }
+
+    /// What is kept once the account is closed: the head, and the first key if that needs a home.
+    pub fn closed(&self) -> Option<Self> {
+        self.residence.as_ref()?;
+        let notes = self.notes.iter().filter(|it| it.number.is_none()).take(1).cloned().collect();
+        Some(Self { notes, markers: None, gap: self.gap.max(Some(Gap::Unlisted)), ..self.clone() })
     }
 
     /// Whether one signing key could have made it, within the limits.
@@ -129,7 +171,8 @@ impl Vault {
                 && note.bytes.len() <= NOTE_BYTES_MAX
         };
         let most = if self.markers.is_some() { 0 } else { VAULT_NOTES_MAX };
-        self.notes.len().max(self.groups.len()) <= most
+        self.notes.len() <= most
+            && self.residence.iter().all(|it| it.within_limits() && self.markers.is_none())
             && self.markers.iter().all(|it| [0, SEALED_BYTES].contains(&it.bytes.len()))
             && self.notes.iter().all(fits)
             && (self.gap.is_none() || self.markers.is_none())
@@ -144,14 +187,14 @@ impl Vault {
         let next = self.markers.as_ref().map_or(0, |it| it.version) + 1;
         let markers =
             added.markers.as_ref().filter(|it| it.version == next && !it.bytes.is_empty());
+        let KeyHead { certificate, residence } = self.head().merged(added.head());
         Ok(Self {
             markers: markers.or(self.markers.as_ref()).cloned(),
             user: self.user,
-            certificate: if is_later { added } else { self }.certificate.clone(),
+            certificate,
             notes: union(&self.notes, &added.notes, is_later)?,
-            groups: union(&self.groups, &added.groups, is_later)?,
-            gap: self.gap.or(added.gap),
-            residence: added.residence.or(self.residence.filter(|_| !is_later)),
+            gap: self.gap.max(added.gap),
+            residence,
         })
     }
 
@@ -164,8 +207,7 @@ impl Vault {
     pub fn relisted(&self, new: &Self, over: Hash) -> Result<Self, Problem> {
         (self.certificate == new.certificate).then_some(()).ok_or(Problem::NotAllowed)?;
         let is_unchanged = [over, new.list_digest()].contains(&self.list_digest());
-        let gap = new.gap.map(|_| self.gap.unwrap_or(Gap::Unlisted));
-        let relisted = Self { markers: self.markers.clone(), gap, ..new.clone() };
+        let relisted = Self { notes: new.notes.clone(), gap: new.gap, ..self.clone() };
         is_unchanged.then_some(relisted).ok_or(Problem::Overtaken { place: 0 })
     }
 }
@@ -202,14 +244,6 @@ pub struct Relisting {
     pub vault: Box<Vault>,
 }
 
-/// A new signing key's word that `home` is still that of `user`.
-#[allow(missing_docs)]
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Residence {
-    pub user: PublicKey,
-    pub home: PublicKey,
-}
-
 /// A recovery key's request for the vault that `home` keeps for it.
 #[allow(missing_docs)]
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -231,4 +265,4 @@ pub struct Unregistration {
 }
 
 tagged!(Deposit => Deposit, Recall => Recall, Unregistration => Unregistration);
-tagged!(Relisting => Relisting, Residence => Residence);
+tagged!(Relisting => Relisting);

@@ -17,9 +17,9 @@ use guildhall_log::Standing;
 use guildhall_machine::{Ancestry, Foretold, Misdated, NextStep, Refused, Run, Span, TenureId};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{
-    Amendment, Card, Certificate, ChainPart, ClockFault, DecodeError, Frame, GroupId, Hash, Head,
-    Hint, Order, PublicKey, Record, Signature, Signed, StreamId, Succession, Time, Vouch,
-    decode_message, decode_versioned, encode_versioned,
+    Amendment, Card, ChainPart, ClockFault, DecodeError, Frame, GroupId, Hash, Head, Hint, Order,
+    PublicKey, Record, Signature, Signed, StreamId, Succession, Time, Vouch, decode_message,
+    decode_versioned, encode_versioned,
 };
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -104,8 +104,10 @@ pub enum PeerRequest {
     },
     /// By a handoff's source, to a home: bring this to the server that `chain` ends with.
     Carry { group: GroupId, chain: ChainPart, parcel: guildhall_protocol::Parcel },
-    /// By the server whose loss ends `chain`, to a home: which certificates do you owe the group?
-    Certificates { group: GroupId, chain: ChainPart, after: Option<PublicKey> },
+    /// By an authority, to a home: whose key or home has changed since this? The asker has acted on the rest.
+    KeyChanges(KeyCursor),
+    /// By the same: what is the head of this user's key log?
+    KeyHead(PublicKey),
     /// By a handoff's source, before it releases a group with many streams: some seals' signatures.
     Deposit { tenure: TenureId, attempt: u64, number: u32, deposit: guildhall_protocol::Parcel },
     /// By the target of this order, to a home: what is the newest group-wide head that you have relayed?
@@ -178,6 +180,8 @@ pub enum ReplicaRequest {
     StandIn { tenure: TenureId, attempt: u64 },
     /// By the leader, which gets no answer from this standby: feed it while the call is open.
     Feed { tenure: TenureId, standby: Hint },
+    /// Answer once the authorities that follow this replica have acted on its key changes.
+    SpreadKeys,
     /// How much did the groups hold when the server first had shares of memory?
     Inherited,
     /// A fragment that `source` has sent to the asker, for this replica to put with the others.
@@ -257,8 +261,15 @@ pub enum PeerFrame {
         lacking: Vec<(StreamId, Vec<guildhall_protocol::Positions>)>,
     },
     Parcel(guildhall_protocol::Parcel),
-    /// Each with its user and their vault's residence.
-    Certificates(Vec<(PublicKey, Certificate, Option<Signature>)>),
+    /// The next part of a home's list, up to `after` in the numbering `run`. With no changes, that was all.
+    KeyChanges {
+        run: u64,
+        after: u64,
+        /// The asker is to drop what it had.
+        is_from_start: bool,
+        changes: Vec<guildhall_protocol::KeyChange>,
+    },
+    KeyHead(Box<guildhall_protocol::KeyHead>),
     /// A standby has more than any copy that lacks one of these commits.
     MoreUnless(Vec<Head>),
     Runs(Vec<Signed<guildhall_protocol::Tick>>),
@@ -272,6 +283,17 @@ pub enum PeerFrame {
         added: Vec<Hash>,
         removed: Option<Vec<Hash>>,
     },
+}
+
+/// How much of a home's key changes one process has.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct KeyCursor {
+    /// Tells it from its server's others.
+    pub reader: u64,
+    pub run: u64,
+    pub after: u64,
+    /// The sum of the changes' digests.
+    pub digest: u64,
 }
 
 /// Where an import goes in a copy, and the room that it needs.

@@ -68,38 +68,64 @@ impl Server {
         }
     }
 
-    /// Adds to a user's vault.
+    /// Adds to a user's vault. If that moves their key log on, it returns once their authorities have it.
     pub(crate) async fn deposit(&self, deposit: Signed<Deposit>) -> Answer<Frame> {
-        let _ticket = self.replica.admission.admit(vec![Load::Errands])?;
-        self.check_signed(deposit.value.home, deposit.claims()).await?;
-        let (log, mut added) = (&self.replica.shards[0], deposit.value.vault);
+        let ticket = self.replica.admission.admit(vec![Load::Errands])?;
+        let (mut claims, Deposit { home, vault: added }) = (deposit.claims(), deposit.value);
+        let (user, recovery) = (added.user, added.certificate.recovery);
+        claims.extend(added.residence.iter().map(|it| it.claim(user, recovery)));
+        self.check_signed(home, claims).await?;
         if added.markers.is_some() {
             return self.exchange_markers(added).await;
         }
-        let view = log.confirmed_view().await?;
+        let head = || self.replica.shards[0].view().vaults.rows().get(&user)?.change_at(home);
+        let (before, is_resident) = (head(), added.residence.is_some());
+        let room = self.add_to_vault(home, added).await?;
+        drop(ticket);
+        // A repeat waits too, since the first try may have been cut off.
+        if is_resident || head() != before {
+            self.authority.spread_keys().await;
+        }
+        Ok(room.map(|()| Frame::Done)?)
+    }
+
+    /// With no room, or for a blocked user, a vault still takes a later head. The inner result says so.
+    async fn add_to_vault(
+        &self,
+        home: PublicKey,
+        mut added: Box<Vault>,
+    ) -> Answer<Result<(), Problem>> {
+        let view = self.replica.shards[0].confirmed_view().await?;
         let held = view.vaults.rows().get(&added.user).cloned();
-        added.gap = view.opening_gap(added.user, added.gap);
+        // A device that has not heard of a move must not list its groups where nobody looks.
+        if added.residence.is_none() && held.as_ref().is_some_and(|it| it.has_left(home)) {
+            view.accounts.has(&added.user).then_some(()).ok_or(Problem::NotRegistered)?;
+            return Err(Problem::NotAllowed.into());
+        }
+        if added.residence.is_none() || added.gap == Some(Gap::Unknown) {
+            added.gap = view.opening_gap(added.user, added.gap);
+        }
         let room = match view.after_deposit(&added) {
-            Ok(None) => return Ok(Frame::Done),
+            Ok(None) => return Ok(Ok(())),
             Ok(Some(merged)) => {
                 if held.as_ref().is_some_and(|held| drops_notes(held, &merged)) {
-                    added.gap = Some(Gap::Unlisted);
+                    added.gap = added.gap.max(Some(Gap::Unlisted));
                 }
                 self.check_room(added.user)
             }
             Err(Problem::Full) => Err(Problem::Full),
             Err(problem) => return Err(problem.into()),
         };
-        // With no room, or for a blocked user, a vault still takes a later certificate.
         if let Err(problem) = &room {
             let held = held.ok_or(problem.clone())?;
-            added.gap = drops_notes(&added, &held).then_some(Gap::Unlisted);
-            (added.notes, added.groups) = (Vec::new(), Vec::new());
-            view.after_deposit(&added)?.ok_or(problem.clone())?;
+            added.gap = added.gap.max(drops_notes(&added, &held).then_some(Gap::Unlisted));
+            added.notes = Vec::new();
+            if view.after_deposit(&added)?.is_none() {
+                return Ok(room);
+            }
         }
         drop(view);
-        self.change_vault(Command::Deposit(added)).await?;
-        Ok(room.map(|()| Frame::Done)?)
+        self.change_vault(Command::Deposit(added)).await.map(|()| room)
     }
 
     /// Replaces the lists in a user's vault.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use guildhall_home::Directory;
 use guildhall_machine::Known;
-use guildhall_protocol::{Card, ChainPart, GroupId, Problem, PublicKey, Signed};
+use guildhall_protocol::{Card, ChainPart, GroupId, KeyChange, Problem, PublicKey, Signed};
 use guildhall_replica::{Notice, Replica, Shard};
 use tokio::sync::broadcast;
 
@@ -26,6 +26,10 @@ impl Directory for Logs {
 
     fn has_account(&self, user: &PublicKey) -> bool {
         self.0.shards[0].view().is_home_of(user)
+    }
+
+    fn key_change(&self, user: &PublicKey) -> Option<KeyChange> {
+        self.0.shards[0].view().vaults.rows().get(user)?.change_at(self.0.config.key.public())
     }
 
     fn confirm_group(&self, group: GroupId) -> BoxFuture<'_, Result<(), Problem>> {

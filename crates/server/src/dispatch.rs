@@ -106,10 +106,6 @@ impl ServesUsers for Server {
                 Box::pin(self.authority.dismiss_risking_fork(signed)).await?
             }
             Request::Amend(signed) => Box::pin(self.authority.amend(signed)).await?,
-            Request::Certify { group, tenure, user, certificate, residence } => {
-                let id = TenureId { group, number: tenure };
-                Box::pin(self.authority.certify(id, user, &certificate, residence)).await?
-            }
             Request::Appoint { amendment, hint } => {
                 Box::pin(self.authority.appoint(amendment, Some(hint))).await?
             }

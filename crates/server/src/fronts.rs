@@ -8,7 +8,7 @@ use futures::future::select_all;
 use futures::{Stream, StreamExt, stream};
 use guildhall_machine::{Subject, View, diff};
 use guildhall_protocol::limits::STATUS_PERIOD;
-use guildhall_protocol::{Card, Signed};
+use guildhall_protocol::{Card, PublicKey, Signed};
 use guildhall_replica::{Answer, Notice, Replica, one};
 use tokio::sync::{broadcast, watch};
 use tokio::time::sleep;
@@ -111,14 +111,18 @@ impl Watch {
             if !view.directory.ptr_eq(&sent.directory)
                 || !Arc::ptr_eq(&view.accounts, &sent.accounts)
                 || !view.rulings.ptr_eq(&sent.rulings)
+                || !view.vaults.rows().ptr_eq(sent.vaults.rows())
             {
                 let (directory, accounts) = (view.directory.clone(), view.accounts.clone());
-                let rulings = view.rulings.clone();
+                let (rulings, vaults) = (view.rulings.clone(), view.vaults.clone());
+                let home = self.replica.config.key.public();
                 let old = std::mem::replace(
                     sent,
-                    View { directory, accounts, rulings, ..View::default() },
+                    View { directory, accounts, rulings, vaults, ..View::default() },
                 );
-                updates.extend(self.replica.host.threads.read(move || between(&old, &view)).await);
+                updates.extend(
+                    self.replica.host.threads.read(move || between(&old, &view, home)).await,
+                );
             }
         }
         let card = self.replica.card();
@@ -132,7 +136,7 @@ impl Watch {
 }
 
 /// No chain is ever dropped. To a front, a blocked account is none.
-fn between(old: &View, new: &View) -> Vec<Update> {
+fn between(old: &View, new: &View, home: PublicKey) -> Vec<Update> {
     let chains =
         Vec::from_iter(diff(&old.directory, &new.directory).filter_map(|it| it.2.cloned()));
     let handles = diff(old.accounts.handles(), new.accounts.handles());
@@ -145,5 +149,11 @@ fn between(old: &View, new: &View) -> Vec<Update> {
     let filed = chains.chunks(CHAINS_MAX).map(|it| Update::Filed(it.to_vec()));
     let users = users.chunks(ACCOUNTS_MAX).map(|it| Update::Accounts(it.to_vec()));
     let gone = gone.chunks(ACCOUNTS_MAX).map(|it| Update::Unregistered(it.to_vec()));
-    filed.chain(users).chain(gone).collect()
+    let vaults = diff(old.vaults.rows(), new.vaults.rows());
+    let keys = Vec::from_iter(vaults.filter_map(|(user, old, new)| {
+        let [old, new] = [old, new].map(|vault| vault?.change_at(home));
+        (old != new).then_some((*user, new))
+    }));
+    let keys = keys.chunks(ACCOUNTS_MAX / 2).map(|it| Update::KeyChanges(it.to_vec()));
+    filed.chain(keys).chain(users).chain(gone).collect()
 }

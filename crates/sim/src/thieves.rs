@@ -1,4 +1,4 @@
-//! Thieves use three members' keys, and those members replace them, among faults and handoffs.
+//! Thieves use four members' keys, and those members replace them, among faults and handoffs.
 //!
 //! The shared checker takes a user for one person, so these runs have a checker of their own: once a
 //! replacement has returned, nothing that a thief begins succeeds, and no tail of theirs brings a
@@ -7,11 +7,13 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use guildhall_client::{Direction, Error, Event, Group, View};
+use guildhall_client::{Direction, Error, Event, Group, Options, View};
 use guildhall_host::Task;
 use guildhall_judge::{fold, translate};
 use guildhall_protocol::verify::Commit;
-use guildhall_protocol::{Content, InviteLink, Keyring, Policy, Refusal, StreamId, TailMode};
+use guildhall_protocol::{
+    Content, InviteLink, Keyring, Policy, Refusal, StreamId, TailMode, decode, encode,
+};
 use tokio::time::sleep;
 
 use crate::cast::NO_TAIL;
@@ -28,6 +30,9 @@ enum Trick {
     MoveHome,
     /// Issues ever later keys by a recovery key of their own.
     Race,
+    /// Has the stored keys of a bound id, and leaves and comes back, or clears its home. The victim
+    /// tells only her home of her next key, and later of her next home, so the group must pull both.
+    Hide,
 }
 
 struct Theft {
@@ -45,7 +50,7 @@ pub async fn play(cast: &Arc<Cast>) -> Result<(), Error> {
     let streams = [owner.id().stream(), owner.create_circle("inner", Policy::Full).await?];
     let link = owner.invite(&streams, seconds(86_400), None).await?;
     let (mut thefts, mut thieves) = (Vec::new(), Vec::new());
-    for trick in [Trick::Rejoin, Trick::MoveHome, Trick::Race] {
+    for trick in [Trick::Rejoin, Trick::MoveHome, Trick::Race, Trick::Hide] {
         let theft = Arc::new(Theft::new(cast, &link, trick).await?);
         thieves.extend([Task::spawn(theft.clone().act()), Task::spawn(theft.clone().listen())]);
         thefts.push(theft);
@@ -62,6 +67,8 @@ pub async fn play(cast: &Arc<Cast>) -> Result<(), Error> {
     };
     futures::join!(futures::future::join_all(thefts.iter().map(|it| it.replace())), calm);
     for theft in &thefts {
+        // An authority that was cut off from the home has heard it by now.
+        theft.is_replaced.store(true, Relaxed);
         theft.go_on().await?;
     }
     sleep(seconds(10)).await;
@@ -75,6 +82,9 @@ pub async fn play(cast: &Arc<Cast>) -> Result<(), Error> {
 
 impl Theft {
     async fn new(cast: &Arc<Cast>, link: &InviteLink, trick: Trick) -> Result<Self, Error> {
+        if matches!(trick, Trick::Hide) {
+            return Self::of_bound_id(cast, link).await;
+        }
         let (first, name) = (cast.stage.dice.key(), format!("{trick:?}"));
         let keys = Keyring::from(first.clone()).with_recovery([trick as u8 + 1; 16])?;
         let victim = cast.client(&name, &first, Some(cast.home().hint()), None).with_keys(keys);
@@ -96,6 +106,21 @@ impl Theft {
         })
     }
 
+    async fn of_bound_id(cast: &Arc<Cast>, link: &InviteLink) -> Result<Self, Error> {
+        let (keys, home) = (Keyring::generate([8; 16]), cast.home().hint());
+        let stored = decode(&encode(&keys.at_home(Some(&home))?)).expect("it was just encoded");
+        let [victim, thief] =
+            [("Hide", keys.clone()), ("thief-Hide", stored)].map(|(name, own)| {
+                cast.client(name, keys.first(), Some(home.clone()), None)
+                    .with_keys(own)
+                    .invited(link)
+            });
+        victim.client().register("Hide").await?;
+        thief.join(link, &NO_TAIL).await?;
+        let (cast, link, is_replaced) = (cast.clone(), link.clone(), false.into());
+        Ok(Self { cast, link, trick: Trick::Hide, victim, thief, is_replaced })
+    }
+
     /// Is said only once the key has been replaced.
     fn secret(&self) -> String {
         format!("not for {:?}", self.trick)
@@ -103,17 +128,24 @@ impl Theft {
 
     async fn act(self: Arc<Self>) {
         let (stage, thief, trick) = (&self.cast.stage, &self.thief, self.trick);
-        let mut rival = thief.client().keyring().with_recovery([9; 16]).expect("it has none");
+        let bare = Keyring::from(thief.client().keyring().first().clone());
+        let mut rival = bare.with_recovery([9; 16]).unwrap_or(bare);
         let under = |keys: &Keyring| thief.client().with_keys(keys.clone()).restore(thief.state());
         loop {
             stage.dice.pause(0..if stage.is_stormy() { 500 } else { 5000 }).await;
             let (was_replaced, (stream, _)) =
                 (self.is_replaced.load(Relaxed), stage.dice.pick(&self.link.invites));
             let (is_rival, outcome) = match (trick, stage.dice.index(4)) {
-                (Trick::Rejoin, 0) => (false, thief.leave(stream).await.map(drop)),
-                (Trick::Rejoin, 1) => (false, thief.join(&self.link, &NO_TAIL).await.map(drop)),
+                (Trick::Rejoin | Trick::Hide, 0) => (false, thief.leave(stream).await.map(drop)),
+                (Trick::Rejoin | Trick::Hide, 1) => {
+                    (false, thief.join(&self.link, &NO_TAIL).await.map(drop))
+                }
                 (Trick::Rejoin, 2) => {
                     (false, under(&rival).join(&self.link, &NO_TAIL).await.map(drop))
+                }
+                (Trick::Hide, 2) => {
+                    let (stream, content) = (thief.id().stream(), Content::SetHome(None));
+                    (true, under(&rival).write(stream, content).await.map(drop))
                 }
                 (Trick::MoveHome, 0) => (false, thief.set_home().await.map(drop)),
                 (Trick::Race, 0 | 1) => {
@@ -157,6 +189,12 @@ impl Theft {
         let stage = &self.cast.stage;
         stage.dice.pause(0..15_000).await;
         let later = self.under_later_key();
+        if matches!(self.trick, Trick::Hide) {
+            while later.client().deposit("Hide", &[]).await.is_err() {
+                stage.dice.pause(100..1000).await;
+            }
+            return;
+        }
         while stage.vet(&later, later.announce_keys().await).is_err() {
             stage.dice.pause(100..1000).await;
         }
@@ -190,6 +228,21 @@ impl Theft {
         }
         for (stream, _) in &self.link.invites {
             later.send_text(*stream, &self.secret()).await?;
+        }
+        if matches!(self.trick, Trick::Hide) { self.move_home(&later).await } else { Ok(()) }
+    }
+
+    async fn move_home(&self, group: &Group) -> Result<(), Error> {
+        let (stage, old, next) = (&self.cast.stage, group.client(), self.cast.operators[1].hint());
+        let former_homes = Vec::from_iter(old.options().home.clone());
+        let options = Options { home: Some(next.clone()), former_homes, ..old.options().clone() };
+        let client = old.with_options(options);
+        client.register("Hide").await?;
+        client.tell_former_homes().await.into_iter().try_for_each(|(_, error)| Err(error))?;
+        let snapshot = client.restore(group.state()).snapshot().await?;
+        match snapshot.streams()[0].member().profile.home == Some(next.server) {
+            true => stage.record.count("a change of home was pulled"),
+            false => stage.record.violate(Rule::Private, "a former home is still named".into()),
         }
         Ok(())
     }

@@ -1,6 +1,6 @@
 import type { Server, Transport } from "../net/transport.js";
 import { hash } from "../rules/hashes.js";
-import { Keyring } from "../rules/keyring.js";
+import { KeyError, Keyring } from "../rules/keyring.js";
 import type { SecretKey } from "../rules/keys.js";
 import { fits, LIMITS } from "../rules/limits.js";
 import { type InviteLink, isValidHint, parseLink } from "../rules/link.js";
@@ -8,20 +8,20 @@ import type { Phrase } from "../rules/phrase.js";
 import type { Note } from "../wire/keys.js";
 import type { Charter, Hint } from "../wire/records.js";
 import type { Request } from "../wire/requests.js";
-import type { Hash, Key, Policy, Signed } from "../wire/state.js";
+import { type Hash, type Key, type Policy, type Signed, ZERO } from "../wire/state.js";
 import { type Diagnosis, diagnose } from "./diagnose.js";
 import type { User } from "./directory.js";
 import { Dispatcher } from "./dispatcher.js";
-import { isDeclined } from "./errors.js";
 import { charterFor, genesisAt } from "./founding.js";
 import { Group } from "./group.js";
 import { Inbox } from "./inbox/inbox.js";
 import { Link, Links } from "./link.js";
-import { announce, nextKey, type Replacing, type Untold } from "./replacement.js";
+import { announce, laterHome, nextKey, type Replacing, surveyWithOwnVault, type Untold } from "./replacement.js";
 import type { Session, View } from "./session.js";
 import { changeAccount } from "./sole-call.js";
 import type { Store } from "./store.js";
-import { deposit, depositAt, depositAtLastHome, groupsOf, noteOf, noteOfHome, survey, unregister } from "./vault.js";
+import { hasLeft, namedHint, survey } from "./survey.js";
+import { deposit, groupsOf, moveIn, noteOf, unregister } from "./vault.js";
 
 export interface Options {
   /** One `SecretKey` is a user with no recovery key. */
@@ -29,8 +29,8 @@ export interface Options {
   /** `PinnedTransport` from "guildhall/node", or `WebTransport`. */
   readonly transport: Transport;
   /** Where the user is registered. With no home, every request goes direct. */
-  readonly home?: Server;
-  /** Those that this device had before. The user's other devices may still list groups there. */
+  readonly home?: Server | undefined;
+  /** Those that the user has left, and that `tellFormerHomes` has not told so. */
   readonly formerHomes?: readonly Hint[];
   /**
    * The user may have groups that this device lacks, and that no home of theirs lists any more, as after a recovery with
@@ -68,12 +68,14 @@ export interface Options {
   readonly asksBeforeRepeating?: boolean;
 }
 
-/** A client, whose `keyring` is to be stored, with the groups that its user is in or has been in. */
+/** A client, whose `keyring` and `home` are to be stored, with the groups that its user is in or has been in. */
 export interface Recovered {
   readonly client: Client;
   readonly groups: readonly Group[];
   /** The user's at their home. */
   readonly handle: string | null;
+  /** After `recover`: why the user may have further groups. */
+  readonly gap: unknown;
 }
 
 /** One user. It trusts their key and each group's id, and hands over only what it has verified. */
@@ -137,7 +139,7 @@ export class Client {
     dispatcher.tellAll({ type: "Mended" });
   }
 
-  /** Closes the user's account at their home, which frees `handle` and drops their vault. With a vault it takes the phrase. */
+  /** Closes the user's account at their home, which frees `handle` and drops their list of groups. With a vault it takes the phrase. */
   unregister(handle: string): Promise<void> {
     return unregister(this.user, handle);
   }
@@ -146,54 +148,57 @@ export class Client {
     return this.user.key;
   }
 
+  /** After `recover` or `replacement`, it is the one that the user has now. */
+  get home(): Server | undefined {
+    return this.options.home;
+  }
+
   /** Another client like this one, with other keys. */
   withKeys(key: Keyring): Client {
     return new Client({ ...this.options, key });
   }
 
   /**
-   * The user with `phrase`, and their groups, from their home and any others that they have had. With no home it is the
-   * first key, and no group.
+   * The user with `phrase`, and their groups, from their home or the one that they have moved to. With no home it is the
+   * first key, which needs the phrase to enter a group, and no group.
    */
   static async recover(phrase: Phrase, options: Omit<Options, "key">): Promise<Recovered> {
-    const caller = new Client({
-      ...options,
-      key: phrase.recovery(),
-      mayLackGroups: options.mayLackGroups || !options.home,
-    });
-    const { homes, latest, notes } = await survey(caller.user, phrase, false);
-    const [own] = homes;
-    if (options.home && !own?.held) throw own?.error;
-    const [key, formerHomes] = [latest ?? Keyring.restore(phrase, null), homes.flatMap(({ hint }) => hint ?? [])];
-    return new Client({ ...caller.options, key, formerHomes }).withGroups([], notes);
+    const { user } = new Client({ ...options, key: phrase.recovery() });
+    const found = await survey(user, phrase);
+    const hasMoved = found.moveFrom(options.home?.server) !== null;
+    const home = hasMoved ? (laterHome(user, found) ?? undefined) : options.home;
+    const own = found.at(home?.server);
+    if (home && !own?.held) throw own?.error;
+    // The account is closed.
+    if (hasMoved && !home && found.notes.length === 0) throw new KeyError("NoAccount");
+    const restored = found.latest ?? Keyring.restore(phrase, null);
+    const key = hasMoved
+      ? restored.atHome(found.residence?.home ?? null)
+      : home
+        ? restored.atHome(namedHint(user))
+        : restored;
+    const formerHomes = found.homes.filter((it) => it !== own && !(home && hasLeft(it))).map(({ hint }) => hint);
+    const client = new Client({ ...options, key, home, formerHomes, mayLackGroups: options.mayLackGroups || !home });
+    const partial = !home || found.hasMore || found.gap ? new KeyError("PartialList") : null;
+    return { ...client.withGroups([], found.notes), gap: found.homes.find(({ held }) => !held)?.error ?? partial };
   }
 
   /**
    * Has the home keep the user's certificate, their `handle`, their `formerHomes` and the way to `groups`, for `recover`.
-   * Call it after registering and joining. It only adds. Without a home, the last former one keeps `groups`, since a
-   * replacement on another device goes by its list. Without either, or a recovery key, it does nothing.
+   * Call it after registering and joining. It only adds. Without a home or a recovery key, it does nothing.
    */
   deposit(handle: string, groups: readonly Group[]): Promise<void> {
-    if (!this.user.home) return depositAtLastHome(this.user, groups);
-    // A loss may take a later key from any of them, and this home may not have had the replacement.
-    const named = this.keyring.credential ? groups.map(({ id }) => id) : [];
-    return deposit(this.user, [{ kind: "Handle", value: handle }, ...groups.map(noteOf)], named);
+    return deposit(this.user, [{ kind: "Handle", value: handle }, ...groups.map(noteOf)]);
   }
 
   /**
-   * After a change of home: has the `formerHomes` keep the way to this one, so that a replacement on a device which is
-   * still there finds the groups that are listed here. It returns those that were not told.
+   * Makes the client's home, or its having none, the user's. It takes the phrase. The `formerHomes` hand their lists on,
+   * and keep the way here, so each group that names one of them changes to this by itself. It returns those that were not told.
    */
   async tellFormerHomes(): Promise<ReadonlyMap<Key, unknown>> {
-    const [{ formerHomes, homeHint, links }, untold] = [this.user, new Map<Key, unknown>()];
-    const tell = (former: Hint) =>
-      homeHint &&
-      depositAt(this.user, links.to(former.server, [former]), [noteOfHome(homeHint)], []).catch(
-        // A home that has no account leaves such a replacement in doubt by itself.
-        (error: unknown) => isDeclined(error, "NotRegistered") || untold.set(former.server, error),
-      );
-    await Promise.all(formerHomes.map(tell));
-    return untold;
+    const { key, formerHomes } = this.user;
+    if (!key.certificate || formerHomes.length === 0) return new Map();
+    return moveIn(this.user).catch((error: unknown) => new Map(formerHomes.map(({ server }) => [server, error])));
   }
 
   /**
@@ -214,8 +219,12 @@ export class Client {
   }
 
   private async nextClient(given: readonly Group[], isAllListed: boolean): Promise<Recovered> {
-    const { keyring: key, formerHomes, groups, notes, ...replacing } = await nextKey(this.user, given, isAllListed);
-    const next = new Client({ ...this.options, key, formerHomes }).withGroups(groups, notes);
+    // A key must be replaced even while the home is down.
+    const found = await surveyWithOwnVault(this.user);
+    const home = laterHome(this.user, found);
+    const { user, options } = home ? new Client({ ...this.options, home }) : this;
+    const { keyring: key, groups, notes, ...replacing } = await nextKey(user, found, given, isAllListed);
+    const next = new Client({ ...options, key }).withGroups(groups, notes);
     next.client.replacing = replacing;
     for (const [at, heir] of next.groups.entries()) given[at]?.handOn(heir);
     return next;
@@ -223,8 +232,8 @@ export class Client {
 
   /**
    * Has the home and each of `groups` take a recovery key that was added, or a signing key that replaces the earlier ones.
-   * The client of a `replacement` also tells every other group that the user's homes list, and names its own home in
-   * them all, or after a change of home on another device, keeps it where it was named. No other client changes a group's home.
+   * The client of a `replacement` also tells every other group that the user's home lists, and names that home in
+   * each. No other client changes a group's home.
    */
   announceKeys(groups: readonly Group[]): Promise<Untold> {
     return announce(this.user, groups, this.replacing);
@@ -232,7 +241,7 @@ export class Client {
 
   private withGroups(groups: readonly Group[], notes: readonly Note[]): Recovered {
     const handle = notes.find((note) => note.kind === "Handle")?.value ?? null;
-    return { client: this, groups: groupsOf(this.user, groups, notes), handle };
+    return { client: this, groups: groupsOf(this.user, groups, notes), handle, gap: null };
   }
 
   /**
@@ -262,6 +271,7 @@ export class Client {
   /** The group that `charter` founds, or has founded. It is empty until `group.create`. */
   async chartered(server: Server, charter: Signed<Charter>): Promise<Group> {
     const { addresses } = server;
+    this.keyring.homeProof(namedHint(this.user), ZERO);
     const { id, part } = await genesisAt(this.user, server, charter);
     const group = this.group(id, addresses ? [{ server: server.server, addresses }] : []);
     group.learn(part);

@@ -40,7 +40,7 @@ const LISTING_ROWS = 1000;
 
 const NO_SLOTS = newest(0);
 
-export type Opening = Omit<Extract<Operation, { kind: "Open" }>, "kind" | "wants" | "home" | "channels"> & {
+export type Opening = Omit<Extract<Operation, { kind: "Open" }>, "kind" | "wants" | "home" | "proof" | "channels"> & {
   /** Streams that the user may be in, beyond those whose head is held. */
   readonly expected: readonly Hash[];
   windowOf(stream: Hash): Window;
@@ -156,7 +156,7 @@ export class GroupReader {
     const channels = [...this.channels].sort().map((channel) => [channel, tail ?? "Full"] as const);
     const own = () => [...new Set([...this.heads.keys(), ...expected])].filter((stream) => !isChannel(stream));
     const wants = () => [...own(), ...channels.map(([id]) => id)].map((stream) => this.want(stream, windowOf(stream)));
-    return this.snapshot(() => ({ kind: "Open", joins, wants: wants(), tail, home: null, channels }), terms);
+    return this.snapshot(() => ({ kind: "Open", joins, wants: wants(), tail, home: null, proof: null, channels }), terms);
   }
 
   /**

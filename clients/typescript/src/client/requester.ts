@@ -2,7 +2,7 @@
 
 import { check } from "../lie.js";
 import type { Lane } from "../net/transport.js";
-import { NO_TURN, namedHome, signEntry } from "../rules/entry.js";
+import { NO_TURN, namedHome, setsHome, signEntry } from "../rules/entry.js";
 import { hash } from "../rules/hashes.js";
 import { randomHex } from "../rules/keys.js";
 import { LIMITS } from "../rules/limits.js";
@@ -12,6 +12,7 @@ import type { Chain } from "../verify/chain.js";
 import { type Answer, verifyHeads, verifyReceipts, verifyVerdict } from "../verify/statement.js";
 import { type Addressed, type Content, NO_ANNEX } from "../wire/entries.js";
 import { type Frame, type Refusal, refusalOf, toldNumber, toldTurn } from "../wire/frames.js";
+import type { HomeProof } from "../wire/keys.js";
 import type { Hint } from "../wire/records.js";
 import type { Ask, Operation, Relayed, Submit } from "../wire/requests.js";
 import type { Hash, Key } from "../wire/state.js";
@@ -28,6 +29,7 @@ import { LIFETIME_S } from "./record/kinds.js";
 import { noteReceipt, noteRefusal } from "./record/notes.js";
 import { WriteRecord } from "./record/record.js";
 import type { GroupRouter } from "./router.js";
+import { namedHint } from "./survey.js";
 import { AuthorityTime } from "./time.js";
 import { never } from "./timing.js";
 
@@ -185,7 +187,14 @@ export class Requester {
   private async verdictsOn(all: readonly Addressed[], terms: Terms, inOrder: boolean) {
     const { value, hangUp } = await this.exchange("live", terms, (via) => {
       const home = this.homeToBring(all, via);
-      const submit = { ...this.address(via), nonce: randomHex(16), entries: all, home, sealed: null };
+      const submit = {
+        ...this.address(via),
+        nonce: randomHex(16),
+        entries: all,
+        home,
+        proof: this.proofToBring(all),
+        sealed: null,
+      };
       const isFirstAlone = (frame: Frame) =>
         inOrder && frame.kind === "Verdicts" && frame.value.value.verdicts.length === 1;
       return {
@@ -249,7 +258,7 @@ export class Requester {
   /** An ask that has already expired. Its refusal is the cheapest signed time there is. */
   private timeQuestion(via: Key | null): Question<Answer> {
     const { ask, request } = this.sign(
-      { kind: "Open", joins: [], wants: [], tail: null, home: null, channels: [] },
+      { kind: "Open", joins: [], wants: [], tail: null, home: null, proof: null, channels: [] },
       via,
       0,
     );
@@ -264,7 +273,10 @@ export class Requester {
     secret = randomHex(16),
   ): { ask: Ask; request: Relayed } {
     const { key } = this.user;
-    const operation = asked.kind === "Open" ? { ...asked, home: this.homeToBring(asked.joins, via) } : asked;
+    const operation =
+      asked.kind === "Open"
+        ? { ...asked, home: this.homeToBring(asked.joins, via), proof: this.proofToBring(asked.joins) }
+        : asked;
     // Only the home gets the secret, so an authority cannot send the ask there as the user.
     const nonce = hash.nonce(secret).slice(0, 32);
     const ask = { ...this.address(via), nonce, user: key.public, via, expires, operation, certificate };
@@ -275,6 +287,15 @@ export class Requester {
   private homeToBring(entries: readonly Addressed[], via: Key | null): Hint | null {
     const { homeHint } = this.user;
     return !via && entries.some(({ entry }) => namedHome(entry.content) === homeHint?.server) ? homeHint : null;
+  }
+
+  /** What the user's id needs, if one of `entries` sets their home. */
+  private proofToBring(entries: readonly Addressed[]): HomeProof | null {
+    const [{ key }, { group }] = [this.user, this.directory];
+    const own = entries.findLast(
+      ({ stream, entry }) => stream === group && entry.author === key.public && setsHome(entry.content),
+    );
+    return own ? key.homeProof(namedHome(own.entry.content) ? namedHint(this.user) : null, group) : null;
   }
 
   /** A direct request names its tenure's record, so that the server which gets it cannot use it anywhere else. */

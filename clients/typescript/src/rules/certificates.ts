@@ -26,6 +26,10 @@ export function authorClaims(
       ? certificateClaims(content.user, content.certificate)
       : []),
   ];
+  if (content.kind === "Rehome") {
+    const { user, recovery, residence } = content;
+    certified.push([recovery, hash.residence({ ...residence, user }), residence.signature]);
+  }
   const isNew = (claim: Claim) => !seen.has(claim.join()) && seen.add(claim.join());
   return [[carried?.key ?? author, digest, signature], ...certified.filter(isNew)];
 }

@@ -102,10 +102,16 @@ export function isByAuthority({ kind }: Content): boolean {
     "Loss",
     "Certify",
     "CertifyAtHome",
+    "Rehome",
     "Standby",
     "Missing",
     "BeginChannel",
   ].includes(kind);
+}
+
+/** Whether, in the group-wide stream, it gives its author a home or says that they have none. */
+export function setsHome({ kind }: Content): boolean {
+  return kind === "Create" || kind === "Join" || kind === "SetProfile" || kind === "SetHome";
 }
 
 /** The home that this content gives its author. */
@@ -146,6 +152,7 @@ function isInFormat({ version, content, annex }: Entry): boolean {
     ].includes(kind)
   )
     return false;
+  if (version <= FORMAT_3 && kind === "Rehome") return false;
   if (version < FORMAT_3 && kind === "Set" && content.value.kind === "Rule") return false;
   return !(version === FORMAT_1 ? ["Upgrade", "Offer", "Accept", "Decline", "Close"] : ["Add"]).includes(kind);
 }

@@ -1,15 +1,16 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
-import { bytes, type Codec, joined, list, option, pair, string, struct, u32, u64, Writer } from "../wire/bcs.js";
+import { bool, bytes, type Codec, joined, list, option, pair, string, struct, u32, u64, Writer } from "../wire/bcs.js";
 import { Head, Header, Unsigned } from "../wire/entries.js";
 import { Precedents } from "../wire/evidence.js";
 import { Statement, Verdict } from "../wire/frames.js";
-import { Deposit, Recall, Relisting, Residence, Unregistration, VaultList } from "../wire/keys.js";
+import { Binding, Deposit, Recall, Relisting, Unregistration, VaultList } from "../wire/keys.js";
 import {
   Amendment,
   Card,
   ChainRecord,
   Charter,
+  Hint,
   Loss,
   LossOrder,
   Order,
@@ -94,7 +95,11 @@ export const hash = {
   recall: tagged(96, Recall),
   relisting: tagged(98, Relisting),
   vaultList: tagged(99, VaultList),
-  residence: tagged(100, Residence),
+  residence: tagged(100, struct({ user: Key, serial: u64, home: option(Hint) })),
+  binding: tagged(101, Binding),
+  homeProof: tagged(102, pair(option(Hint), Hash)),
+  namerSeed: tagged(103, Salt),
+  boundSeed: tagged(93, pair(pair(Salt, u32), bool)),
   unregistration: tagged(97, Unregistration),
   vouch: tagged(50, Vouch),
   vouchLeaf: tagged(51, Hash),

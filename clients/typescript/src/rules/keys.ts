@@ -3,9 +3,12 @@ import { ED25519_TORSION_SUBGROUP, ed25519 } from "@noble/curves/ed25519.js";
 import { abytes, bytesToHex, concatBytes, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
 import { type Hex, utf8 } from "../wire/bcs.js";
 import type { Hash, Key, Signed } from "../wire/state.js";
+import { boundId, signBound } from "./binding.js";
 import { native } from "./native.js";
 
 const CONTEXT = utf8("guildhall\0");
+/** Comes before the scalar of a bound id's first key, which has no seed. */
+export const BOUND = "bound:";
 /** What comes before a seed in its PKCS #8 form. */
 const PKCS8_PREFIX = hexToBytes("302e020100300506032b657004220420");
 
@@ -33,12 +36,18 @@ export function randomHex(size: number): Hex {
 export class SecretKey {
   readonly #seed: Uint8Array;
   readonly #native: KeyObject | undefined;
+  readonly #isBound: boolean;
   readonly public: Key;
 
-  /** From a seed of 64 hexadecimal digits, or else a new key. */
+  /** From a seed of 64 hexadecimal digits or from what `exportSeed` gave, or else a new key. */
   constructor(seed: Hex = randomHex(32)) {
-    this.#seed = hexToBytes(seed.trim());
-    const key = concatBytes(PKCS8_PREFIX, abytes(this.#seed, 32)) as Buffer;
+    this.#isBound = seed.includes(BOUND);
+    this.#seed = abytes(hexToBytes(seed.replace(BOUND, "").trim()), 32);
+    if (this.#isBound) {
+      this.public = boundId(bytesToHex(this.#seed));
+      return;
+    }
+    const key = concatBytes(PKCS8_PREFIX, this.#seed) as Buffer;
     this.#native = native?.createPrivateKey({ key, format: "der", type: "pkcs8" });
     const x = this.#native?.export({ format: "jwk" }).x;
     this.public = bytesToHex(x ? Buffer.from(x, "base64url") : ed25519.getPublicKey(this.#seed));
@@ -46,11 +55,12 @@ export class SecretKey {
 
   /** What to store. Whoever has it is the user. */
   exportSeed(): Hex {
-    return bytesToHex(this.#seed);
+    return (this.#isBound ? BOUND : "") + bytesToHex(this.#seed);
   }
 
   sign(digest: Hash): Hex {
     const signed = message(digest);
+    if (this.#isBound) return bytesToHex(signBound(this.#seed, this.public, signed));
     return bytesToHex((this.#native && native?.sign(null, signed, this.#native)) ?? ed25519.sign(signed, this.#seed));
   }
 

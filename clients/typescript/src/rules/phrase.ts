@@ -4,8 +4,10 @@ import { bytesToHex, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
 import { entropyToMnemonic, mnemonicToEntropy, validateMnemonic } from "@scure/bip39";
 import { wordlist } from "@scure/bip39/wordlists/english.js";
 import type { Hex } from "../wire/bcs.js";
+import type { Binding } from "../wire/keys.js";
+import { bind } from "./binding.js";
 import { hash } from "./hashes.js";
-import { SecretKey } from "./keys.js";
+import { BOUND, SecretKey } from "./keys.js";
 
 const WORDS = 12;
 /** No two words of the list share so many first letters, and people often write down no more. */
@@ -27,6 +29,11 @@ function withoutNotes(text: string): string {
   return lines.filter((line) => wordsOf(line).length > 0 && wordsOf(line).every(complete)).join("\n");
 }
 
+/** With the last word's neighbour in the list, which differs in the checksum's last bit. */
+function flipped(words: readonly string[]): string[] {
+  return words.map((word, at) => (at === WORDS - 1 && wordlist[wordlist.indexOf(word) ^ 1]) || word);
+}
+
 /** Text that is no phrase. No message repeats any of it. */
 export class PhraseError extends Error {
   override readonly name = "PhraseError";
@@ -36,13 +43,20 @@ export class PhraseError extends Error {
 export class Phrase {
   readonly #entropy: Hex;
 
-  private constructor(entropy: Uint8Array) {
+  private constructor(
+    entropy: Uint8Array,
+    /** Whether the user's id is bound. The last bit of the checksum is then flipped. */
+    private readonly isBound: boolean,
+  ) {
     this.#entropy = bytesToHex(entropy);
   }
 
   /** Use `Keyring.generate` or `withRecovery`. */
   static random(isAdded: boolean): Phrase {
-    return new Phrase(randomBytes(16).map((byte, at) => (at < 15 ? byte : (byte & ~1) | Number(isAdded))));
+    return new Phrase(
+      randomBytes(16).map((byte, at) => (at < 15 ? byte : (byte & ~1) | Number(isAdded))),
+      !isAdded,
+    );
   }
 
   /** Takes any case and width, marks or numbers, words cut after four letters, and notes on other lines. */
@@ -60,14 +74,18 @@ export class Phrase {
       if (!word) throw new PhraseError(`word ${at + 1} is not one that a recovery phrase can have; check its spelling`);
       return word;
     });
-    if (!validateMnemonic(words.join(" "), wordlist))
-      throw new PhraseError("a word of the recovery phrase is wrong, or two have changed places");
-    return new Phrase(mnemonicToEntropy(words.join(" "), wordlist));
+    for (const isBound of [false, true]) {
+      const plain = (isBound ? flipped(words) : words).join(" ");
+      const phrase = validateMnemonic(plain, wordlist) && new Phrase(mnemonicToEntropy(plain, wordlist), isBound);
+      if (phrase && !(isBound && phrase.isAdded)) return phrase;
+    }
+    throw new PhraseError("a word of the recovery phrase is wrong, or two have changed places");
   }
 
   /** What to show its user, with a space between the words. */
   words(): string {
-    return entropyToMnemonic(hexToBytes(this.#entropy), wordlist);
+    const plain = entropyToMnemonic(hexToBytes(this.#entropy), wordlist);
+    return this.isBound ? flipped(plain.split(" ")).join(" ") : plain;
   }
 
   /** Whether the user's first key is older than the phrase, so that only their home can bring it back. */
@@ -77,6 +95,19 @@ export class Phrase {
 
   recovery(): SecretKey {
     return new SecretKey(hash.recoverySeed(this.#entropy));
+  }
+
+  /** The key that names a bound id's home. */
+  namer(): SecretKey {
+    return new SecretKey(hash.namerSeed(this.#entropy));
+  }
+
+  /** The first key of a phrase that was not added, and what its id is made of if that is bound. */
+  first(): [SecretKey, Binding | null] {
+    if (!this.isBound) return [this.signing(0), null];
+    const secret = hash.boundSeed([[this.#entropy, 0], true]);
+    const { binding, scalar } = bind(secret, this.recovery().public, this.namer().public);
+    return [new SecretKey(BOUND + scalar), binding];
   }
 
   /** The signing key with that number. All devices that hold the phrase thus make the same one. */

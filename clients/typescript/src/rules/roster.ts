@@ -68,6 +68,11 @@ function replay(members: Map<Key, Member>, settings: Settings, entry: Entry, ind
         }),
       }));
       break;
+    case "Rehome":
+      update(content.user, ({ profile }) => ({
+        profile: { ...profile, home: content.residence.home?.server ?? null },
+      }));
+      break;
     case "Close":
       update(content.value.user, () => ({ demoted: index }));
       break;

@@ -17,7 +17,7 @@ import {
   u64,
   variants,
 } from "./bcs.js";
-import { Certificate, Signer } from "./keys.js";
+import { Certificate, Residence, Signer } from "./keys.js";
 import { Contact, Hint, OwnerChange } from "./records.js";
 import {
   Closing,
@@ -102,6 +102,7 @@ export const Content = variants({
   CertifyAtHome: { user: Key, certificate: Certificate },
   Channel: { value: ChannelChange },
   BeginChannel: { value: Policy },
+  Rehome: { user: Key, recovery: Key, residence: Residence },
 });
 export type Content = Infer<typeof Content>;
 

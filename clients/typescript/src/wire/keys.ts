@@ -1,6 +1,6 @@
 // The formats of a user's certificates, and of what their home keeps for their phrase.
 
-import { bytes, ending, type Infer, list, option, pair, reshaped, string, struct, u32, u64, variants } from "./bcs.js";
+import { bytes, type Infer, list, option, reshaped, string, struct, u32, u64, variants } from "./bcs.js";
 import { Hint } from "./records.js";
 import { Hash, Key, RecoveryId, Signature } from "./state.js";
 
@@ -34,26 +34,51 @@ export type Sealed = Infer<typeof Sealed>;
 export const SealedMarkers = struct({ version: u64, bytes });
 
 /** Why a vault may lack some of its user's groups. */
-const Gap = variants({ Unlisted: {}, Restored: { value: u32 }, Unknown: {} });
+export const Gap = variants({ Unlisted: {}, Restored: { value: u32 }, Unknown: {}, Unfollowed: {} });
+export type Gap = Infer<typeof Gap>;
+
+/** A recovery key's word on which server, if any, is its user's home. The highest serial counts. */
+export const Residence = struct({ serial: u64, home: option(Hint), signature: Signature });
+export type Residence = Infer<typeof Residence>;
+
+/** What a bound id is made of. */
+export const Binding = struct({ base: Key, recovery: Key, namer: Key });
+export type Binding = Infer<typeof Binding>;
+
+/** Shows an authority which home to ask about the key of a user with a bound id. */
+export const HomeProof = struct({ binding: Binding, home: option(Hint), signature: Signature });
+export type HomeProof = Infer<typeof HomeProof>;
+
+const [markers, gap] = [option(SealedMarkers), option(Gap)];
 
 export const Vault = reshaped(
   struct({
     user: Key,
     certificate: Certificate,
     notes: list(Sealed),
-    groups: list(Hash),
-    end: ending(SealedMarkers, pair(option(Gap), option(Signature))),
+    unused: list(Hash),
+    end: variants({
+      Absent: {},
+      Present: { markers: SealedMarkers },
+      Extended: { markers, gap, unused: option(Signature) },
+      Resident: { markers, gap, residence: Residence },
+    }),
   }),
-  ({ end: [markers, added], ...rest }) => ({
-    ...rest,
-    markers,
+  ({ user, certificate, notes, end }) => ({
+    user,
+    certificate,
+    notes,
+    markers: "markers" in end ? end.markers : null,
     // Format 4 had no gap, and its release marked no vault that was restored, full or left for another home.
-    gap: added ? added[0] : ({ kind: "Unlisted" } as const),
-    residence: added?.[1] ?? null,
+    gap: "gap" in end ? end.gap : ({ kind: "Unlisted" } as Gap),
+    residence: "residence" in end ? end.residence : null,
   }),
   ({ markers, gap, residence, ...rest }) => ({
     ...rest,
-    end: [markers, gap?.kind !== "Unlisted" || residence ? ([gap, residence] as const) : undefined] as const,
+    unused: [],
+    end: residence
+      ? { kind: "Resident" as const, markers, gap, residence }
+      : { kind: "Extended" as const, markers, gap, unused: null },
   }),
 );
 export type Vault = Infer<typeof Vault>;
@@ -62,6 +87,5 @@ export const Deposit = struct({ home: Key, vault: Vault });
 export const Relisting = struct({ home: Key, over: Hash, vault: Vault });
 /** What a `Relisting` replaces. */
 export const VaultList = struct({ notes: list(Sealed), gap: option(Gap) });
-export const Residence = struct({ user: Key, home: Key });
 export const Recall = struct({ home: Key, recovery: Key });
 export const Unregistration = struct({ user: Key, home: Key, handle: string, place: u64 });

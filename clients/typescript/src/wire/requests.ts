@@ -3,7 +3,7 @@
 import { choice, type Infer, list, option, pair, string, struct, UNUSED, u32, u64, variants } from "./bcs.js";
 import { Addressed, Head } from "./entries.js";
 import { Attestation, Parcel, Statement } from "./frames.js";
-import { Certificate, Deposit, Recall, Relisting, Unregistration } from "./keys.js";
+import { Certificate, Deposit, HomeProof, Recall, Relisting, Unregistration } from "./keys.js";
 import { Amendment, ChainPart, ChainRecord, Charter, Hint, LossOrder, Order } from "./records.js";
 import { Hash, Key, Salt, Signature, signed } from "./state.js";
 
@@ -44,6 +44,7 @@ export const Submit = struct({
   nonce: Salt,
   entries: list(Addressed),
   home: option(Hint),
+  proof: option(HomeProof),
   sealed: option(struct({ from: Key, parcel: Parcel })),
 });
 export type Submit = Infer<typeof Submit>;
@@ -72,6 +73,7 @@ export const Operation = variants({
     tail: option(TailMode),
     home: option(Hint),
     channels: list(pair(Hash, TailMode)),
+    proof: option(HomeProof),
   },
   Read: { value: Want },
   List: { stream: Hash, map: MapName, from: Hash, rows: u32 },
@@ -139,7 +141,6 @@ export const Request = variants({
   Compare: { group: Hash, chain: option(ChainPart) },
   Reopen: { chain: ChainPart, order: signed(LossOrder), cosignature: option(Cosignature), choice: CopyChoice },
   Amend: { value: signed(Amendment) },
-  Certify: { group: Hash, tenure: u32, user: Key, certificate: Certificate, residence: option(Signature) },
   Deposit: { value: signed(Deposit) },
   Recall: { value: signed(Recall) },
   Unregister: { value: signed(Unregistration) },

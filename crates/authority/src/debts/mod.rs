@@ -7,7 +7,6 @@
 //! A log's leader pays those of its groups. They follow from its view, so a new leader starts again.
 
 mod addresses;
-mod certificates;
 mod owed;
 mod payment;
 mod queues;
@@ -58,8 +57,6 @@ enum Kind {
     Card,
     /// The tenure owes a former server the chain, until that has erased its copy.
     News,
-    /// This server, as a home, owes the tenure that user's certificate.
-    Certificate(guildhall_protocol::PublicKey),
     /// This server owes its card to one that depends on it for the tenure, and perhaps for others.
     Addresses,
 }
@@ -82,7 +79,6 @@ async fn lead(authority: Arc<Authority>, shard: Shard) {
     *shard.state.untold.lock() = Some(stir);
     let mut tenures = Vec::from_iter(shard.view().groups.keys().copied());
     let (mut unannounced, mut reminders) = (Unannounced::default(), 0);
-    let mut submitted = certificates::Submitted::default();
     let [mut sweeps, mut reminding] = [SWEEP_PERIOD, PAUSE_MAX].map(|period| {
         let mut ticks = interval_at(Instant::now() + period, period);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -135,7 +131,6 @@ async fn lead(authority: Arc<Authority>, shard: Shard) {
                     addresses::owe_dependents(&shard.view(), &mut queues);
                 }
                 unannounced.sweep(replica, &mut queues);
-                submitted.sweep(replica, &shard.view().directory, &mut queues);
             }
             _ = reminding.tick() => {
                 owed::reminders(&shard.view(), reminders, &mut queues);

@@ -9,7 +9,7 @@ use guildhall_protocol::{Frame, Hint, Problem};
 use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
 
 use super::queues::Payment;
-use super::{Debt, Kind, addresses, certificates, owed};
+use super::{Debt, Kind, addresses, owed};
 use crate::peers::Peer;
 use crate::showing::Shown;
 use crate::{Authority, LocalTenure};
@@ -26,7 +26,6 @@ impl Debt {
         let payment = match self.kind {
             Kind::Chain => tell_chain(&local, creditor, link).await,
             Kind::Card => announce_card(&local, creditor, link).await,
-            Kind::Certificate(user) => certificates::submit(&local, user, creditor, link).await,
             Kind::Addresses => addresses::tell(authority, link).await,
             Kind::News => bring_news(&local, creditor, link).await,
         };

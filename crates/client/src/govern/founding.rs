@@ -7,7 +7,7 @@ use guildhall_host::{Lane, Route};
 use guildhall_link::{Hedge, Link, decode_frame};
 use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{
-    Chain, Charter, Content, Frame, Hint, Policy, Problem, PublicKey, Record, Refusal,
+    Chain, Charter, Content, Frame, GroupId, Hint, Policy, Problem, PublicKey, Record, Refusal,
     Registration, Request, STANDING_CHARTER_VERSION, Signed,
 };
 use tokio::time::{Instant, sleep, timeout};
@@ -126,6 +126,7 @@ impl Client {
     /// The group that `charter` founds, or has founded. It is empty until [`Group::create`],
     /// and lapses after an hour without that. The charter then founds one with another id.
     pub async fn chartered(&self, server: &Hint, charter: Signed<Charter>) -> Result<Group, Error> {
+        self.keyring().home_proof(self.options().home.as_ref(), GroupId::ZERO)?;
         let link = self.link(server);
         let lied = |lie| Error::Lied { server: server.server, lie };
         let founded = self.call(&link, &Request::Found(charter.clone())).await;

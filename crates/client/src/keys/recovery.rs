@@ -4,40 +4,64 @@ use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use guildhall_protocol::{
-    Hint, KeyError, Keyring, Note, Phrase, Problem, PublicKey, Request, Unregistration,
+    Gap, KeyError, Keyring, Note, Phrase, Problem, PublicKey, Request, Unregistration,
 };
 
+use super::vaults::{Addition, Survey, condensed};
 use crate::{Client, Environment, Error, Group, Options};
 
 /// A client with the groups that its user is in, or has been in.
 pub struct Recovered {
-    /// Store its [keyring](Client::keyring).
+    /// Store its [keyring](Client::keyring), and its home, which is the one that the user has now.
     pub client: Client,
     /// Nothing has been sent to them.
     pub groups: Vec<Group>,
     /// The user's at their home.
     pub handle: Option<String>,
+    /// After [`Client::recover`]: why the user may have further groups.
+    pub gap: Option<Error>,
 }
 
 impl Client {
-    /// The user with `phrase`, and their groups, from the home in `options` and any others that they
-    /// have had. With no home it is the first key, and no group.
+    /// The user with `phrase`, and their groups, from the home in `options` or the one that they have
+    /// moved to. With no home it is the first key, which needs the phrase to enter a group, and no group.
     pub async fn recover(
         phrase: &Phrase,
         environment: Environment,
-        mut options: Options,
+        options: Options,
     ) -> Result<Recovered, Error> {
-        options.may_lack_groups |= options.home.is_none();
-        let caller = Self::new(phrase.recovery(), environment, options);
-        let survey = caller.survey(phrase, false).await;
-        if let Some(own) = survey.homes.first().filter(|_| caller.account().is_some()) {
+        let caller = Self::new(phrase.recovery(), environment.clone(), options.clone());
+        let (mut survey, mut options) = (caller.survey(phrase).await, options);
+        let moved = options.home.as_ref().and_then(|own| survey.move_from(own)).cloned();
+        options.home = moved.as_ref().map_or(options.home, |it| it.home.clone());
+        survey
+            .homes
+            .sort_by_key(|it| Some(it.hint.server) != options.home.as_ref().map(|it| it.server));
+        if let Some(own) = survey.homes.first().filter(|_| options.home.is_some()) {
             own.held.as_ref().map_err(Error::clone)?;
         }
-        let keyring =
+        if moved.is_some() && options.home.is_none() && survey.notes().is_empty() {
+            // The account is closed.
+            return Err(KeyError::NoAccount.into());
+        }
+        let mut keyring =
             survey.latest().cloned().map_or_else(|| Keyring::restore(phrase, None), Ok)?;
-        let homes = survey.homes.iter().skip(caller.options().home.iter().len());
-        let client = caller.with_former_homes(homes.map(|it| it.hint.clone()).collect());
-        Ok(client.with_keys(keyring).with_groups(&[], survey.notes()))
+        if options.home.is_some() || moved.is_some() {
+            keyring = keyring.at_home(options.home.as_ref())?;
+        }
+        options.may_lack_groups |= options.home.is_none();
+        let others = survey.homes.iter().skip(options.home.iter().len());
+        let is_untold = |it: &&super::vaults::Home| {
+            options.home.is_none()
+                || !it.held.as_ref().is_ok_and(|held| held.vault.has_left(it.hint.server))
+        };
+        options.former_homes = others.filter(is_untold).map(|it| it.hint.clone()).collect();
+        let is_partial =
+            options.home.is_none() || survey.has_more || survey.gaps().next().is_some();
+        let unread = survey.homes.iter().find_map(|it| it.held.as_ref().err().cloned());
+        let gap = unread.or(is_partial.then(|| KeyError::PartialList.into()));
+        let client = Self::new(keyring, environment, options);
+        Ok(Recovered { gap, ..client.with_groups(&[], survey.notes()) })
     }
 
     /// The latest of the user's keys that this client or one of `groups` has. It takes the phrase, and
@@ -46,7 +70,7 @@ impl Client {
         let (keyring, own) = (self.keyring(), self.keyring().keys().number);
         let poll = self.poll(groups, own).await;
         match poll.silent.into_iter().next() {
-            Some((_, error)) if poll.homes.is_empty() => Err(error),
+            Some((_, error)) if poll.answering.is_empty() => Err(error),
             _ if poll.highest > own => Ok(keyring.replacement(poll.highest - 1)?),
             _ => Ok(keyring.clone()),
         }
@@ -54,52 +78,92 @@ impl Client {
 
     /// Has the home keep the user's certificate, their `handle`, their [former homes](Options::former_homes)
     /// and the way to `groups`, for [`Self::recover`]. Call it after registering, joining and founding.
-    /// It only adds. Without a home, the last former one keeps `groups`, since a replacement on another
-    /// device goes by its list. Without either, or a recovery key, it does nothing.
+    /// It only adds. Without a home or a recovery key, it does nothing.
     pub async fn deposit(&self, handle: &str, groups: &[Group]) -> Result<(), Error> {
-        if self.options().home.is_none() {
-            return self.deposit_at_last_home(groups).await;
-        }
-        // A loss may take a later key from any of them, and this home may not have had the replacement.
-        let named = groups.iter().map(Group::id).filter(|_| self.keyring().keys().number > 0);
-        self.deposit_at_home(Some(handle), groups, named.collect()).await
+        self.list(Some(handle), groups).await
     }
 
-    async fn deposit_at_last_home(&self, groups: &[Group]) -> Result<(), Error> {
-        let last = self.former_homes().filter(|it| !it.addresses.is_empty()).last();
-        let Some(last) = last.filter(|_| !groups.is_empty()) else { return Ok(()) };
-        // None is named, so it does not learn which they are.
-        match self.deposit_at(last, groups.iter().map(Group::note).collect(), Vec::new()).await {
-            // A home that has no account leaves a replacement in doubt by itself.
-            Err(Error::NotRegistered { .. }) => Ok(()),
-            listed => listed,
+    pub(super) async fn list(&self, handle: Option<&str>, groups: &[Group]) -> Result<(), Error> {
+        let Some(home) = &self.options().home else { return Ok(()) };
+        let handle = handle.map(|it| Note::Handle(it.into()));
+        let homes = self.former_homes().cloned().map(Note::Home);
+        let notes = handle.into_iter().chain(homes).chain(groups.iter().map(Group::note)).collect();
+        let addition = Addition { notes, ..Addition::default() };
+        let listed = self.deposit_at(home, addition.clone()).await;
+        let (Err(Error::Keys(KeyError::Outdated)), Some(phrase)) =
+            (&listed, self.keyring().phrase())
+        else {
+            return listed;
+        };
+        // The user comes back after a time with no home.
+        let survey = self.survey(phrase).await;
+        if survey.move_from(home).is_none_or(|it| it.home.is_some()) {
+            return listed;
         }
+        let residence = Some(self.residence(&survey, Some(home))?);
+        self.deposit_at(home, Addition { residence, ..addition }).await
     }
 
-    /// After a change of home: has the [former ones](Options::former_homes) keep the way to this one,
-    /// so that a replacement on a device which is still there finds the groups that are listed here.
-    /// It returns those that were not told.
+    /// Makes the client's home, or its having none, the user's. It takes the phrase. The
+    /// [former homes](Options::former_homes) hand their lists on, and keep the way here, so each group
+    /// that names one of them changes to this by itself. It returns those that were not told.
     pub async fn tell_former_homes(&self) -> Vec<(PublicKey, Error)> {
-        let Some(home) = &self.options().home else { return Vec::new() };
-        let tell = async |former: &Hint| {
-            let told = self.deposit_at(former, vec![Note::Home(home.clone())], Vec::new()).await;
-            // A home that has no account leaves such a replacement in doubt by itself.
+        if self.keyring().recovery().is_none() || self.former_homes().next().is_none() {
+            return Vec::new();
+        }
+        self.move_in().await.unwrap_or_else(|error| {
+            self.former_homes().map(|it| (it.server, error.clone())).collect()
+        })
+    }
+
+    async fn move_in(&self) -> Result<Vec<(PublicKey, Error)>, Error> {
+        let phrase = self.keyring().phrase().ok_or(KeyError::NeedsPhrase)?;
+        let (own, survey) = (self.options().home.as_ref(), self.survey(phrase).await);
+        if survey.latest().is_some_and(|it| it.keys().number > self.keyring().keys().number) {
+            return Err(KeyError::Outdated.into());
+        }
+        let residence = self.residence(&survey, own)?;
+        let hand_on = async |survey: &Survey| {
+            let Some(own) = own else { return Ok(()) };
+            let groups = survey.notes().into_iter().filter(|it| matches!(it, Note::Group { .. }));
+            let gap = survey.gaps().max();
+            let gap = gap.max(self.options().may_lack_groups.then_some(Gap::Unfollowed));
+            let addition = Addition { notes: condensed(groups), gap, ..residence.clone().into() };
+            self.append_at(own, addition).await
+        };
+        hand_on(&survey).await?;
+        let tell = async |former: &super::vaults::Home| {
+            let told = match &former.held {
+                Ok(_) | Err(Error::Keys(KeyError::NoAccount)) => {
+                    self.append_at(&former.hint, residence.clone().into()).await
+                }
+                Err(error) => Err(error.clone()),
+            };
+            // One that has no account has nothing that an authority could go by.
             Some((
-                former.server,
+                former.hint.server,
                 told.err().filter(|it| !matches!(it, Error::NotRegistered { .. }))?,
             ))
         };
-        join_all(self.former_homes().filter(|it| !it.addresses.is_empty()).map(tell))
-            .await
-            .into_iter()
-            .flatten()
-            .collect()
+        let formers = survey.homes.iter().skip(own.iter().len());
+        let untold = Vec::from_iter(join_all(formers.map(tell)).await.into_iter().flatten());
+        // Another device may have listed a group meanwhile.
+        if untold.is_empty() {
+            hand_on(&self.survey(phrase).await).await?;
+        }
+        Ok(untold)
     }
 
-    /// Closes the user's account at their home, which frees `handle` and drops their vault. Their
-    /// groups still name that home until they are told another. With a vault it takes the phrase.
+    /// Closes the user's account at their home, which frees `handle` and drops their list of groups. With
+    /// a vault it takes the phrase, and the home keeps their word that they have left.
     pub async fn unregister(&self, handle: &str) -> Result<(), Error> {
         let (user, keyring) = (self.user(), self.keyring());
+        if let Some((home, phrase)) = self.options().home.as_ref().zip(keyring.phrase()) {
+            let survey = self.survey(phrase).await;
+            if survey.at(home.server).is_some_and(|it| !it.vault.has_left(home.server)) {
+                self.append_at(home, self.residence(&survey, None)?.into()).await?;
+            }
+        }
         let word = |home, place| Unregistration { user, home, handle: handle.into(), place };
         for key in keyring.phrase().map(Phrase::recovery).iter().chain([keyring.first()]) {
             match self
@@ -129,6 +193,6 @@ impl Client {
             });
             hints.into_iter().for_each(|hint| groups[place].add_hint(hint));
         }
-        Recovered { client: self, groups, handle }
+        Recovered { client: self, groups, handle, gap: None }
     }
 }

@@ -268,6 +268,9 @@ fn repeat(members: &mut MerkleMap<Member>, settings: &mut Settings, commit: &Com
                 member.certify(certificate.keys(*user), &entry.content, joined)
             })
         }
+        Content::Rehome { user, residence, .. } => {
+            members.update(user, |member| member.profile.home = residence.server())
+        }
         Content::Close(closing) => {
             members.update(&closing.user, |member| member.demoted = Some(joined))
         }

@@ -44,7 +44,8 @@ impl Question for Submission {
     ) -> Result<(Request, Submit), Error> {
         let record = group.finder().directory.record_of(tenure).filter(|_| via.is_none());
         let home = group.client().home_to_bring(&self.0.entries, via);
-        let submit = Submit { tenure, record, home, ..self.0.clone() };
+        let proof = group.client().proof_to_bring(group.id(), &self.0.entries)?;
+        let submit = Submit { tenure, record, home, proof, ..self.0.clone() };
         let request = match via {
             Some(home) if self.needs_seal() => {
                 group.via_home(home, Relayed::Submit(group.keep_in_order(submit.clone(), home)))
@@ -182,6 +183,7 @@ impl Group {
                 nonce,
                 entries,
                 home: None,
+                proof: None,
                 sealed: None,
             },
             order,

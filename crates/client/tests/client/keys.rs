@@ -1,4 +1,4 @@
-//! Replacing a key, against thieves who do not keep to the library's rules.
+//! Replacing the key of a user from before bound ids, against thieves who do not keep to the library's rules.
 
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ use tokio::time::sleep;
 use crate::federation::*;
 
 impl Federation {
-    fn environment(&self) -> Environment {
+    pub fn environment(&self) -> Environment {
         Environment::from(&self.homeless().node.start(None))
     }
 
@@ -38,7 +38,8 @@ impl Federation {
 }
 
 fn eve() -> Keyring {
-    Keyring::generate([1; 16])
+    let words = "letter advice cage absurd amount doctor acoustic avoid letter advice cage above";
+    Keyring::restore(&words.parse().unwrap(), None).unwrap()
 }
 
 fn wrong_key(number: u32) -> Option<Error> {
@@ -52,7 +53,7 @@ async fn replace(group: &Group) -> (Group, Untold) {
 }
 
 #[test]
-fn an_account_with_no_vault_replaces_its_key_and_says_that_the_home_has_nothing() {
+fn an_account_with_no_vault_gets_one_with_its_next_key() {
     run(async {
         let world = Federation::new(Policy::Full).await;
         let client = Client::new(eve(), world.environment(), world.at_home());
@@ -61,7 +62,7 @@ fn an_account_with_no_vault_replaces_its_key_and_says_that_the_home_has_nothing(
         let (group, untold) = replace(&old).await;
         assert_eq!(old.send_text(world.stream, "stolen").await.err(), wrong_key(1));
         group.send_text(world.stream, "mine").await.unwrap();
-        assert_eq!(untold.home, Some(KeyError::NoAccount.into()));
+        assert_eq!(untold, Untold::default());
     });
 }
 
@@ -70,11 +71,13 @@ fn a_recovery_key_costs_a_join_no_request() {
     run(async {
         let world = Federation::new(Policy::SinceJoin).await;
         let mut costs = Vec::new();
-        for group in [world.under(SecretKey::from_seed([9; 32])), world.under(eve())] {
+        let bound = Keyring::generate([1; 16]);
+        for group in [SecretKey::from_seed([9; 32]).into(), eve(), bound].map(|it| world.under(it))
+        {
             catch_up(&mut group.join(&world.link, &View::default()).await.unwrap()).await;
             costs.push((group.counts().attempts, group.counts().round_trips));
         }
-        assert_eq!(costs[0], costs[1]);
+        assert_eq!(costs, [costs[0]; 3]);
     });
 }
 
@@ -227,57 +230,6 @@ fn the_home_brings_a_certificate_to_a_group_that_could_not_be_reached() {
     });
 }
 
-impl Federation {
-    /// The doubt of a replacement on a new device.
-    async fn doubt_after_recovery(&self, is_all_listed: bool) -> Option<Error> {
-        let keys = eve();
-        let found = Client::recover(keys.phrase().unwrap(), self.environment(), self.at_home());
-        let Recovered { client, groups, .. } = found.await.unwrap();
-        let next = match is_all_listed {
-            true => client.replacement_of_all(&groups).await.unwrap(),
-            false => client.replacement(&groups).await.unwrap(),
-        };
-        let untold = next.client.announce_keys(&next.groups).await;
-        assert_eq!(untold.groups, []);
-        untold.home
-    }
-}
-
-#[test]
-fn a_roster_that_took_the_key_unread_holds_up_replacements_unless_it_has_kept_its_home() {
-    for (has_moved, is_late) in [(true, false), (true, true), (false, false), (false, true)] {
-        run(async {
-            let world = Federation::new(Policy::Full).await;
-            let group = world.victim(eve()).await;
-            if has_moved {
-                let options = Options { home: Some(world.third.clone()), ..Options::default() };
-                let phone = Client::new(eve(), world.environment(), options);
-                phone.register("eve").await.unwrap();
-                phone.invited(&world.link).set_home().await.unwrap();
-            }
-            world.each_replica(&world.first, Node::kill);
-            let next = group.client().replacement(std::slice::from_ref(&group)).await.unwrap();
-            if is_late {
-                start(&world.world, "first", 3).await;
-                sleep(Duration::from_secs(60)).await;
-            }
-            assert_ne!(next.client.announce_keys(&next.groups).await, Untold::default());
-            if !is_late {
-                start(&world.world, "first", 3).await;
-            }
-            sleep(Duration::from_secs(600)).await;
-            for _ in 0..2 {
-                let doubt = has_moved.then(|| KeyError::PartialList.into());
-                assert_eq!(world.doubt_after_recovery(false).await, doubt, "K1113, {is_late}");
-            }
-            assert_eq!(world.doubt_after_recovery(has_moved).await, None);
-            // With every roster read, one that names no home is no sign of another.
-            world.under(eve().replacement(3).unwrap()).set_home().await.unwrap();
-            assert_eq!(world.doubt_after_recovery(false).await, None);
-        });
-    }
-}
-
 #[test]
 fn a_rescue_begins_with_the_keys_that_homes_have() {
     run(async {
@@ -321,7 +273,7 @@ fn a_rescue_begins_with_a_key_that_its_home_lists_after_a_thousand_others() {
 }
 
 #[test]
-#[should_panic(expected = "K432: the old key is back")]
+#[should_panic(expected = "K1115: the old key is back")]
 fn a_rescue_brings_back_no_key_whose_replacement_only_the_lost_server_knew() {
     run(async {
         let world = Federation::new(Policy::Full).await;
@@ -336,12 +288,11 @@ fn a_rescue_brings_back_no_key_whose_replacement_only_the_lost_server_knew() {
         world.owner.rescue(Some(&world.second)).await.unwrap();
         let stolen =
             world.under(eve()).client().group(group.id(), std::slice::from_ref(&world.second));
-        assert!(stolen.snapshot().await.is_err(), "K432: the old key is back");
+        assert!(stolen.snapshot().await.is_err(), "K1115: the old key is back");
     });
 }
 
 #[test]
-#[should_panic(expected = "K432: the source had the key, and was not asked")]
 fn a_rescue_begins_with_a_key_whose_home_is_its_living_source() {
     run(async {
         let world = Federation::new(Policy::Full).await;
@@ -372,7 +323,6 @@ fn a_rescue_begins_with_a_key_whose_home_is_its_living_source() {
 }
 
 #[test]
-#[should_panic(expected = "K432: the key after the first 1,024 is back")]
 fn a_rescue_begins_with_every_key_of_over_a_thousand_that_are_news() {
     run(async {
         let world = Federation::new(Policy::Full).await;
@@ -530,18 +480,17 @@ fn a_thiefs_own_recovery_key_keeps_its_user_out_of_no_other_group_of_that_server
 }
 
 #[test]
-#[should_panic(expected = "K430: a replaced key has joined a group that its user was never in")]
-fn a_replaced_key_joins_no_group_at_a_server_that_has_never_heard_of_its_user() {
+#[should_panic(expected = "K1565: a replaced key has joined")]
+fn a_replaced_key_that_names_no_home_joins_no_group_at_a_server_that_has_never_heard_of_it() {
     run(async {
         let world = Federation::new(Policy::Full).await;
-        replace(&world.victim(eve()).await).await;
+        let old = world.victim(eve()).await;
+        replace(&old).await;
         let other = world.owner.client().found(&world.second, "Other", Policy::Full).await.unwrap();
         let link = other.invite(&[other.id().stream()], HOUR, None).await.unwrap();
+        assert!(old.client().join(&link, &View::default()).await.is_err(), "it names its home");
         let joined = world.under(eve()).client().join(&link, &View::default()).await;
-        assert!(
-            joined.is_err(),
-            "K430: a replaced key has joined a group that its user was never in"
-        );
+        assert!(joined.is_err(), "K1565: a replaced key has joined");
     });
 }
 
@@ -557,12 +506,8 @@ fn a_group_that_answers_only_the_announcement_may_have_had_that_key() {
         sleep(HOUR / 60).await;
         let untold = next.client.announce_keys(&next.groups).await;
         assert!(untold.home.is_some(), "K1121: the stolen key passes for a new one");
-        // The roster lost its home unread, so that may have been another.
-        let (group, untold) = replace(&next.groups[0]).await;
-        assert_eq!(untold, Untold { home: Some(KeyError::PartialList.into()), groups: Vec::new() });
+        assert_eq!(replace(&next.groups[0]).await.1, Untold::default());
         assert_eq!(next.groups[0].snapshot().await.err(), wrong_key(2));
-        let last = group.client().replacement_of_all(std::slice::from_ref(&group)).await.unwrap();
-        assert_eq!(last.client.announce_keys(&last.groups).await, Untold::default());
     });
 }
 

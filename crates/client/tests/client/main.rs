@@ -7,6 +7,7 @@ mod governing;
 mod history;
 mod inbox;
 mod joins;
+mod key_logs;
 mod keys;
 mod lies;
 mod mixed;

@@ -164,7 +164,12 @@ impl GroupCommand {
                 };
                 joins.forget(id);
                 if account.store.has_recovery_key()? {
-                    account.store.update_reach(|reach| _ = reach.forgotten.insert(id))?;
+                    // Its roster names no home, and now nothing will tell it of one.
+                    let is_homeless = account.store.home()?.is_none();
+                    account.store.update_reach(|reach| {
+                        reach.forgotten.insert(id);
+                        reach.has_unfollowed_groups |= is_homeless;
+                    })?;
                 }
                 output.done(json!({ "group": id }), format_args!("Forgot {id}"));
                 Ok(())

@@ -54,7 +54,7 @@ pub enum IdentityCommand {
 pub enum HomeCommand {
     /// Print your home and handle
     Show,
-    /// Register at another server, and name it as your home in this profile's groups, or with --phrase in all
+    /// Register at another server, and make it your home in all your groups. It asks for your phrase
     Change {
         /// The new home, as KEY@HOST:PORT,...
         server: Hint,
@@ -67,9 +67,16 @@ pub enum HomeCommand {
         /// Has no effect: a change of home leaves your names alone
         #[arg(long = "as", value_name = "NAME", hide = true)]
         name: Option<String>,
+        /// Go on although your present home does not answer. Then restore each of your other devices
+        #[arg(long)]
+        anyway: bool,
     },
     /// Do without a home: tell each of your groups, and call their authorities directly
-    Clear,
+    Clear {
+        /// Go on although your present home does not answer. Then restore each of your other devices
+        #[arg(long)]
+        anyway: bool,
+    },
 }
 
 impl IdentityCommand {
@@ -79,20 +86,20 @@ impl IdentityCommand {
             Self::Register { server, handle, token } => {
                 account.ensure_key()?;
                 account.hold_home(Hold::Change)?;
-                change(account, Some(Home { server, handle }), token)
+                change(account, Some(Home { server, handle }), token, false)
                     .await
                     .map(|()| account.prompt())
             }
             Self::Unregister => {
                 account.hold_home(Hold::Change)?;
                 let home = account.store.home()?.ok_or(Error::NoHome)?;
-                find_others_groups(account, &[]).await?;
+                find_others_groups(account).await?;
                 account.client(None)?.unregister(&home.handle).await?;
                 // The vault has gone too, and may have been the only list of another device's groups.
                 if account.store.has_recovery_key()? {
                     account.store.update_reach(|reach| reach.may_lack_groups = true)?;
                 }
-                settle(account, None, None, None).await.map_err(|it| {
+                settle(account, None, None).await.map_err(|it| {
                     it.next(
                         "your account is closed; tell the other groups later: guildhall home clear",
                     )
@@ -102,17 +109,17 @@ impl IdentityCommand {
                 let (value, line) = describe_home(account.store.home()?);
                 account.output.emit(value, line)
             }
-            Self::Home(HomeCommand::Change { server, handle, token, .. }) => {
+            Self::Home(HomeCommand::Change { server, handle, token, anyway, .. }) => {
                 account.hold_home(Hold::Change)?;
                 let handle = handle.or(account.store.home()?.map(|home| home.handle));
                 let missing =
                     || Failure::usage("you have no handle yet").next("add --handle HANDLE");
                 let home = Home { server, handle: handle.ok_or_else(missing)? };
-                change(account, Some(home), token).await
+                change(account, Some(home), token, anyway).await
             }
-            Self::Home(HomeCommand::Clear) => {
+            Self::Home(HomeCommand::Clear { anyway }) => {
                 account.hold_home(Hold::Change)?;
-                change(account, None, None).await
+                change(account, None, None, anyway).await
             }
             Self::Name { group, name } => {
                 let visit = account.visit_named(&group).await?;
@@ -134,19 +141,36 @@ fn describe_home(home: Option<Home>) -> (serde_json::Value, String) {
 }
 
 /// Moves to `home`. Repeating it finishes a move that some group missed.
-async fn change(account: &mut Account, home: Option<Home>, token: Option<String>) -> Outcome {
-    let former_homes = account.keys()?.reach.former_homes;
-    let found = find_others_groups(account, &former_homes).await;
-    settle(account, home, token, found.err()).await
-}
-
-/// The move itself. `missed` is why other devices' groups may not be among the saved ones.
-async fn settle(
+async fn change(
     account: &mut Account,
     home: Option<Home>,
     token: Option<String>,
-    mut missed: Option<Failure>,
+    anyway: bool,
 ) -> Outcome {
+    let (keys, present) = (account.keys()?, account.store.home()?.map(|it| it.server));
+    let next = home.as_ref().map(|it| &it.server);
+    let moves = present.as_ref().map(|it| it.server) != next.map(|it| it.server);
+    let leaves = moves && (present.is_some() || !keys.reach.former_homes.is_empty());
+    let is_saved = keys.keyring.recovery().is_some() && keys.unsaved_phrase.is_none();
+    // Or a thief could take the user's groups out of the reach of a replacement.
+    if is_saved && (leaves || keys.reach.is_move_untold || keys.keyring.at_home(next).is_err()) {
+        account.ask_for_phrase()?;
+    }
+    match find_others_groups(account).await {
+        // A replacement on a device that is still there would miss the groups that name the new one.
+        Err(failure) if moves && is_saved && !anyway => {
+            let cause =
+                format!("your home was not changed, since it cannot be told: {}", failure.cause);
+            Err(Failure { cause, ..failure }.next(
+                "try again later. If it is gone for good: guildhall home change SERVER --anyway",
+            ))
+        }
+        _ => settle(account, home, token).await,
+    }
+}
+
+/// The move itself.
+async fn settle(account: &mut Account, home: Option<Home>, token: Option<String>) -> Outcome {
     let client = account.client_at(home.clone(), None)?;
     if let Some(home) = &home {
         // An account that the home has lost may have listed other devices' groups.
@@ -176,6 +200,8 @@ async fn settle(
         account.as_newcomer();
     }
     account.store.move_home(home.as_ref())?;
+    account.store.settle_keys(home.as_ref().map(|it| &it.server), account.given_phrase())?;
+    account.tell_former_homes().await?;
     // A replacement that passes this change needs a vault there. The deposit below warns of a failure.
     _ = account.list_groups().await;
     // A join would now name the new home, so it need not wait for the other groups.
@@ -191,6 +217,7 @@ async fn settle(
             break untold;
         }
     };
+    let mut missed = None;
     for (id, failure) in untold {
         let cause = &failure.cause;
         match &groups[&id] {

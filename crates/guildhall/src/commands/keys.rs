@@ -1,13 +1,10 @@
 //! The user's keys: the recovery phrase, a new device, and a key that must be replaced.
 
-use std::collections::BTreeMap;
-
-use futures::future::join_all;
-use guildhall_client::{Client, Error, Group, Options, Recovered, Untold};
-use guildhall_protocol::{Hint, KeyError, Keyring, Refusal};
+use guildhall_client::{Client, Error, Group, Recovered, Untold};
+use guildhall_protocol::{GroupId, Hint, KeyError, Keyring, Refusal};
 use serde_json::json;
 
-use crate::account::{Account, environment};
+use crate::account::{Account, OVERFLOW, environment, is_overflow};
 use crate::failure::{Failure, Kind, Outcome};
 use crate::keys::{Reach, SavedKeys, random};
 use crate::output::quoted;
@@ -61,17 +58,17 @@ impl KeyCommand {
             Self::Saved => {
                 account.ask_for_phrase()?;
                 keep(account, account.client(None)?.keyring())?;
+                if let Some(home) = account.store.home()? {
+                    account.store.settle_keys(Some(&home.server), account.given_phrase())?;
+                }
                 sync(account).await?;
                 "The phrase is no longer on this device. As an owner, add --phrase when you need it.".into()
             }
             Self::Restore { home } => restore(account, home).await?,
             Self::Replace { all_listed } => replace(account, all_listed).await?,
             Self::Sync => {
-                let synced = sync(account).await;
-                if account.store.home()?.is_none() {
-                    account.deposit().await;
-                }
-                account.tell_former_homes().await.and(synced)?;
+                account.tell_former_homes().await?;
+                sync(account).await?;
                 if account.keys()?.reach.is_unfinished {
                     let cause = "your last replacement may have left an earlier key working";
                     return Err(Failure::new(Kind::PartlyDone, cause).next("guildhall key replace"));
@@ -138,58 +135,68 @@ async fn restore(account: &mut Account, home: Option<Hint>) -> Outcome<String> {
     let (saved, saved_handle) = account.store.home()?.map(|it| (it.server, it.handle)).unzip();
     let home = home.or(saved);
     let options = account.options(home.clone(), None);
-    let Recovered { client, groups, handle } =
+    let Recovered { client, groups, handle, gap } =
         Client::recover(&phrase, environment(), options).await?;
+    let home = client.options().home.clone();
+    let can_join = |it: SavedKeys| it.keyring.home_proof(None, GroupId::ZERO).is_ok();
+    let stays_homeless = home.is_none() && account.store.keys()?.is_some_and(can_join);
     keep(account, client.keyring())?;
     account.hold_home(Hold::Change)?;
     let handle = handle.or(saved_handle).unwrap_or_default();
-    account.store.move_home(home.map(|server| Home { server, handle }).as_ref())?;
+    account.store.move_home(home.clone().map(|server| Home { server, handle }).as_ref())?;
+    let former_homes = &client.options().former_homes;
+    account.store.update_reach(|reach| {
+        reach.former_homes.clone_from(former_homes);
+        reach.is_move_untold = home.is_some() && !former_homes.is_empty();
+        reach.may_lack_groups &= home.is_none();
+    })?;
     if client.options().home.is_none() {
         account.output.warn("without a home, only this profile's groups are known: name it, or open each other one with `guildhall group show ID --server SERVER`");
         keep(account, &client.latest_keys(&account.saved_groups(&client)?).await?)?;
     } else {
-        account.store.update_reach(|reach| {
-            reach.may_lack_groups = false;
-            reach.add_former_homes(&client.options().former_homes);
-        })?;
+        if let Some(gap) = gap {
+            let cause = match gap {
+                Error::Keys(KeyError::PartialList) => {
+                    "your home has lost a part of its list, or had no room for it".into()
+                }
+                error => {
+                    format!("a former home of yours was not read: {}", Failure::from(error).cause)
+                }
+            };
+            account.output.warn(format_args!(
+                "some of your groups may be missing, since {cause}; open each with: guildhall group show ID --server SERVER"
+            ));
+        }
+        account.tell_former_homes().await?;
         // The profile may have got some with no home, or with another.
         if account.store.groups()?.iter().any(|(id, _)| groups.iter().all(|it| it.id() != *id)) {
             account.deposit().await;
         }
     }
+    if home.is_some() || stays_homeless {
+        account.store.settle_keys(home.as_ref(), Some(&phrase))?;
+    }
     find(account, groups).await.map(|()| format!("Restored {}", client.user()))
 }
 
-/// With `--phrase`, saves the groups that only the user's other devices had. It fails unless the present
-/// home and each of `former_homes` has answered.
-pub async fn find_others_groups(account: &mut Account, former_homes: &[Hint]) -> Outcome {
-    let Some(phrase) = account.given_phrase() else { return Ok(()) };
-    let options = account.client(None)?.options().clone();
-    let homes = options.home.iter().chain(former_homes).filter(|it| !it.addresses.is_empty());
-    let recover = |home: &Hint| {
-        Client::recover(
-            phrase,
-            environment(),
-            Options { home: Some(home.clone()), ..options.clone() },
-        )
+/// With the phrase, saves the groups that only the user's other devices had. It fails unless the present
+/// home has answered.
+pub async fn find_others_groups(account: &mut Account) -> Outcome {
+    let client = account.client(None)?;
+    let Some(phrase) = account.given_phrase().filter(|_| client.options().home.is_some()) else {
+        return Ok(());
     };
-    let (mut groups, mut read) = (BTreeMap::new(), Ok(()));
-    for (home, answer) in homes.clone().zip(join_all(homes.map(recover)).await) {
-        match answer {
-            Ok(found) => groups.extend(found.groups.into_iter().map(|it| (it.id(), it))),
-            Err(Error::Keys(KeyError::NoAccount)) => {}
-            Err(error) => {
-                let what = format_args!(
-                    "your list of groups at {:.12} was not read (if that home is gone for good, change yours without --phrase)",
-                    home.server
-                );
-                read = Err(warn(account, what, error));
-            }
-        }
-    }
+    let mut groups = match Client::recover(phrase, environment(), client.options().clone()).await {
+        Err(Error::Keys(KeyError::NoAccount)) => Vec::new(),
+        found => found?.groups,
+    };
     let (saved, forgotten) = (account.store.groups()?, account.keys()?.reach.forgotten);
-    groups.retain(|id, _| !forgotten.contains(id) && saved.iter().all(|(it, _)| it != id));
-    find(account, groups.into_values().collect()).await.and(account.save()).and(read)
+    groups.retain(|group| {
+        !forgotten.contains(&group.id()) && saved.iter().all(|it| it.0 != group.id())
+    });
+    // One that does not answer is saved too, and fails when it is told.
+    _ = find(account, groups).await;
+    account.save()
 }
 
 /// Saves those of `groups` that the user is in, with their names.
@@ -230,17 +237,23 @@ async fn replace(account: &mut Account, all_listed: bool) -> Outcome<String> {
         true => client.replacement_of_all(&saved).await,
         false => client.replacement(&saved).await,
     };
-    let Recovered { client, mut groups, .. } = next.map_err(|error| {
+    let Recovered { client, mut groups, handle, .. } = next.map_err(|error| {
         let failure = Failure::from(error);
         Failure { cause: format!("your key was not replaced: {}", failure.cause), ..failure }
     })?;
     account.store.update_reach(|reach| {
         reach.is_unfinished = true;
-        reach.add_former_homes(&client.options().former_homes);
         saved.iter().for_each(|group| _ = reach.forgotten.remove(&group.id()));
     })?;
     keep(account, client.keyring())?;
     let has_home = client.options().home.is_some();
+    if let Some((old, new)) = account.store.home()?.zip(client.options().home.clone())
+        && old.server.server != new.server
+    {
+        account.output.warn(format_args!("another device has changed your home to {new}"));
+        let handle = handle.unwrap_or(old.handle);
+        account.store.set_home(Some(&Home { server: new, handle }))?;
+    }
     let mut untold = client.announce_keys(&groups).await;
     let doubt = untold.home.take();
     let forgotten = account.keys()?.reach.forgotten;
@@ -254,16 +267,14 @@ async fn replace(account: &mut Account, all_listed: bool) -> Outcome<String> {
         groups.retain(|group| group.id() != id);
     }
     let count = groups.len();
-    let names_home = groups.iter().all(|group| client.names_home_in(group.id()));
-    if has_home && !names_home && doubt.is_none() && untold.groups.is_empty() {
-        account.output.warn("another device has changed your home, so some of your groups may now name none; say which it is: guildhall home change SERVER");
-    }
     // `key sync` could not find a group that was listed only just now.
     if doubt.is_none() && untold.groups.iter().all(|(id, _)| groups.iter().any(|it| it.id() == *id))
     {
         account.store.update_reach(|reach| {
             // The home's vault names those that still count.
             reach.former_homes.retain(|_| !has_home && !all_listed);
+            reach.is_move_untold = false;
+            reach.has_unfollowed_groups &= !all_listed;
             // A group that was not told may have had this very key, which `key sync` cannot see.
             (reach.may_lack_groups, reach.is_unfinished) = (false, !untold.groups.is_empty());
         })?;
@@ -280,7 +291,6 @@ async fn replace(account: &mut Account, all_listed: bool) -> Outcome<String> {
     let found = if told.is_ok() { find(account, groups).await } else { told };
     doubt.map_or(found, |error| Err(in_doubt(error)))?;
     let scope = match &client.options().home {
-        Some(_) if !names_home => String::new(),
         Some(home) => format!(", your home in all your groups is {:.12}", home.server),
         None => " in this profile's groups".into(),
     };
@@ -299,7 +309,7 @@ fn in_doubt(error: Error) -> Failure {
         return failure.after_change().next(CHECK);
     }
     let cause = format!(
-        "an earlier key may still work in groups that only a present or former home of yours lists, or that answered late: {}",
+        "an earlier key may still work in groups that follow a present or former home of yours, or that answered late: {}",
         failure.cause
     );
     Failure { cause, ..failure }.after_change().next(format_args!(
@@ -318,6 +328,9 @@ async fn sync(account: &mut Account) -> Outcome {
         |(_, error): &mut (_, Error)| matches!(error, Error::Refused(Refusal::WrongKey(_)));
     let by_group = untold.groups.extract_if(.., is_wrong_key).last().map(|(_, error)| error);
     let by_home = untold.home.take_if(|error| *error == KeyError::Outdated.into());
+    if untold.home.take_if(|error| is_overflow(error, groups.len())).is_some() {
+        account.output.warn(OVERFLOW);
+    }
     let rest = report(account, &groups, untold);
     by_group.or(by_home).map_or(rest, |error| Err(error.into()))
 }

@@ -189,6 +189,25 @@ impl User {
     pub fn spawn(&self, line: &str) -> Running {
         Running::spawn(self.command(&format!("--json {line}")))
     }
+
+    /// The same, with a short `input`.
+    pub fn spawn_with(&self, line: &str, input: &str) -> Running {
+        let (mut command, (read, mut write)) =
+            (self.command(&format!("--json {line}")), std::io::pipe().unwrap());
+        std::io::Write::write_all(&mut write, input.as_bytes()).unwrap();
+        command.stdin(read);
+        Running::spawn(command)
+    }
+
+    /// Gives the profile one key and no phrase, as releases up to 0.4.0 did.
+    pub fn with_plain_key(self) -> Self {
+        self.ok("key new");
+        std::fs::remove_file(self.profile.join("keys.json")).unwrap();
+        let file = self.profile.join("user.key");
+        let text = std::fs::read_to_string(&file).unwrap();
+        std::fs::write(file, text.trim_start_matches("bound:")).unwrap();
+        self
+    }
 }
 
 /// A command whose JSON lines are read as they come. Dropping it kills it.

@@ -54,7 +54,7 @@ fn an_owner_whose_phone_is_stolen_shuts_it_out_from_a_new_device() {
         thief.fails(order, Kind::Usage, "--phrase");
     }
     thief.fails("unregister", Kind::Usage, "--phrase");
-    thief.ok(&format!("home change {}", den.hint));
+    thief.fails(&format!("home change {}", den.hint), Kind::Usage, "recovery phrase");
     thief.ok("leave Band");
     let (theirs, tail) = (thief.invite("Guild"), thief.spawn("tail Guild"));
     bob.ok("send Guild before");
@@ -115,7 +115,7 @@ fn an_owner_who_saved_her_phrase_after_the_backup_keeps_the_reopened_group() {
 }
 
 #[test]
-fn a_home_submits_the_certificate_again_after_a_loss() {
+fn a_group_pulls_the_certificate_again_after_a_loss() {
     let world = World::new();
     let (mut ember, hearth) = (world.server("ember", 3), world.server("hearth", 1));
     let ((operator, link), bob, config) = (world.guild(&ember), world.user("bob"), config(&ember));
@@ -139,8 +139,7 @@ fn an_earlier_user_is_prompted_and_their_vault_outlasts_its_home_s_disk() {
     let world = World::new();
     let (ember, mut hearth) = (world.server("ember", 3), world.server("hearth", 1));
     let ((operator, link), bob, config) = (world.guild(&ember), world.user("bob"), config(&hearth));
-    bob.ok("key new");
-    std::fs::remove_file(bob.profile.join("keys.json")).unwrap();
+    let bob = bob.with_plain_key();
     bob.ok(&format!("register {} bob", hearth.hint));
     assert!(bob.with("", &format!("join {link}"), 0).contains("a thief can lock you out"));
     operator.ok(&format!("backup kept {config}"));
@@ -182,9 +181,8 @@ fn a_new_device_gets_past_a_home_that_has_lost_a_replacement() {
     start(&mut hearth);
     let refusal = laptop.with(&phrase, &format!("key restore {}", hearth.hint), 8);
     assert!(refusal.contains("key replace"), "{refusal}");
-    assert!(laptop.with(&phrase, "key replace", 8).contains("may not be whole"));
-    laptop.ok("send Guild first");
-    laptop.with(&phrase, "key replace --all-listed", 0);
+    laptop.with(&phrase, "key replace", 0);
+    bob.fails("send Guild old", Kind::Refused, "has been replaced");
     laptop.ok("send Guild mine");
     let before = operator.column("history Guild", "kind");
     laptop.ok("key sync");
@@ -238,7 +236,7 @@ fn a_deleted_group_holds_up_no_new_home_or_key_and_its_rescue_lets_no_thief_back
     admin(&world, &ember, "group block Guild");
     admin(&world, &ember, "group delete Guild");
 
-    bob.ok(&format!("home change {}", hearth.hint));
+    bob.with(&phrase, &format!("home change {}", hearth.hint), 0);
     let restored = laptop.with(&phrase, &format!("key restore {}", hearth.hint), 0);
     assert!(restored.contains("has deleted this group"), "{restored}");
     laptop.with(&phrase, "key replace", 0);
@@ -247,7 +245,7 @@ fn a_deleted_group_holds_up_no_new_home_or_key_and_its_rescue_lets_no_thief_back
     bob.with(&phrase, "key restore", 0);
     let refused = thief.with("", "send Guild stolen", REFUSED);
     assert!(refused.contains("may have taken") && refused.contains("been replaced"), "{refused}");
-    assert!(bob.with("", "send Guild after", 0).contains("names another home for you"));
+    bob.ok("send Guild after");
     assert_eq!(bob.messages("Guild"), ["before", "after"]);
 }
 

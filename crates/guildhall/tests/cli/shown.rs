@@ -193,8 +193,7 @@ async fn offer_kick_and_return(owner: &User, guest: &User, link: &InviteLink) {
 fn an_offer_that_ended_within_its_first_second_is_listed_as_dead() {
     let world = World::new();
     let server = world.server("ember", 3);
-    let ((ada, _), bob) = (world.guild(&server), world.user("bob"));
-    bob.ok("key new");
+    let ((ada, _), bob) = (world.guild(&server), world.user("bob").with_plain_key());
     ada.ok("circle create Guild Plans");
     let link = ada.invite("Guild --with Plans").parse().unwrap();
     let runtime = tokio::runtime::Runtime::new().unwrap();

@@ -51,7 +51,7 @@ fn is_shut_out(device: &User) -> bool {
 fn a_replacement_reaches_a_group_that_only_the_former_home_lists() {
     let bob = Bob::new();
     let (phone, next) = (bob.laptop.copied(&bob.world, "phone"), bob.world.server("den", 1));
-    bob.laptop.ok(&format!("home change {}", next.hint));
+    bob.laptop.with(&bob.phrase, &format!("home change {}", next.hint), 0);
     phone.ok(&format!("join {}", bob.link));
     assert!(!bob.is_misled(&bob.laptop, &phone), "K754: the stolen phone still writes");
     assert!(is_shut_out(&phone));
@@ -63,25 +63,34 @@ fn a_replacement_reaches_a_group_that_only_the_former_home_lists() {
 fn a_device_that_is_still_at_the_former_home_reaches_what_the_new_one_lists() {
     let bob = Bob::new();
     let (phone, next) = (bob.laptop.copied(&bob.world, "phone"), bob.world.server("den", 1));
-    bob.laptop.ok(&format!("home change {}", next.hint));
+    bob.laptop.with(&bob.phrase, &format!("home change {}", next.hint), 0);
     bob.laptop.ok(&format!("join {}", bob.link));
     phone.with(&bob.phrase, "key replace", 0);
     assert!(is_shut_out(&bob.laptop));
 }
 
 #[test]
-fn a_former_home_that_is_gone_holds_up_success_until_the_user_vouches_for_the_list() {
-    let mut bob = Bob::new();
-    bob.laptop.ok(&format!("join {}", bob.link));
-    let next = bob.world.server("den", 1);
-    bob.laptop.ok(&format!("home change {}", next.hint));
-    stop_all(&mut bob.home, Signal::TERM);
-    let errors = bob.laptop.with(&bob.phrase, "key replace", Kind::Unreachable as i32);
-    assert!(errors.contains("--all-listed"), "{errors}");
-    bob.laptop.fails("key sync", Kind::PartlyDone, "key replace");
-    bob.laptop.with(&bob.phrase, "key replace --all-listed", 0);
-    bob.laptop.ok("key sync");
-    bob.laptop.with(&bob.phrase, "key replace", 0);
+fn a_former_home_that_is_gone_holds_up_success_only_if_it_was_never_told() {
+    for is_told in [true, false] {
+        let mut bob = Bob::new();
+        bob.laptop.ok(&format!("join {}", bob.link));
+        let (thief, next) = (bob.laptop.copied(&bob.world, "thief"), bob.world.server("den", 1));
+        let change = format!("home change {} --anyway", next.hint);
+        if is_told {
+            bob.laptop.with(&bob.phrase, &change, 0);
+        }
+        stop_all(&mut bob.home, Signal::TERM);
+        if !is_told {
+            bob.laptop.with(&bob.phrase, &change, 0);
+            let errors = bob.laptop.with(&bob.phrase, "key replace", Kind::Unreachable as i32);
+            assert!(errors.contains("--all-listed"), "{errors}");
+            bob.laptop.fails("key sync", Kind::PartlyDone, "key replace");
+            bob.laptop.with(&bob.phrase, "key replace --all-listed", 0);
+            bob.laptop.ok("key sync");
+        }
+        bob.laptop.with(&bob.phrase, "key replace", 0);
+        assert!(is_shut_out(&thief));
+    }
 }
 
 #[test]
@@ -148,11 +157,11 @@ fn key_sync_on_another_device_undoes_no_change_of_home() {
     bob.laptop.ok(&format!("join {}", bob.link));
     bob.laptop.with(&bob.phrase, "key replace", 0);
     let (phone, next) = (bob.laptop.copied(&bob.world, "phone"), bob.world.server("den", 1));
-    bob.laptop.ok(&format!("home change {}", next.hint));
+    bob.laptop.with(&bob.phrase, &format!("home change {}", next.hint), 0);
     let named = bob.home_in_roster();
     phone.run("key sync", b"");
     assert!(bob.home_in_roster() == named, "K904: the group names the former home again");
-    bob.laptop.ok("home clear");
+    bob.laptop.with(&bob.phrase, "home clear", 0);
     phone.run("key sync", b"");
     assert!(bob.home_in_roster().is_null());
 }
@@ -203,14 +212,13 @@ fn a_change_of_home_with_the_phrase_reaches_a_group_that_only_another_device_has
         .into_iter()
         .zip(["a", "b", "c"])
     {
-        phone.ok(&format!("home change {}", bob.home.hint));
+        phone.with(&bob.phrase, &format!("home change {}", bob.home.hint), 0);
         bob.laptop.copied(&bob.world, name).with(&bob.phrase, &format!("--phrase {line}"), 0);
         assert!(bob.home_in_roster() != former, "K1010: {line}");
     }
 }
 
 #[test]
-#[should_panic(expected = "K1010: the group still names the former home")]
 fn a_change_of_home_reaches_a_group_that_only_another_device_has() {
     let bob = Bob::new();
     let (phone, next) = (bob.laptop.copied(&bob.world, "phone"), bob.world.server("den", 1));
@@ -271,7 +279,7 @@ fn a_former_home_that_has_blocked_the_user_holds_up_no_replacement_of_all() {
     let (phone, next) = (bob.laptop.copied(&bob.world, "phone"), bob.world.server("den", 1));
     phone.ok(&format!("join {}", bob.link));
     admin(&bob.world, &bob.home, "account block bob");
-    bob.laptop.ok(&format!("home change {}", next.hint));
+    bob.laptop.with(&bob.phrase, &format!("home change {}", next.hint), 0);
     (0..2).for_each(|_| drop(bob.laptop.with(&bob.phrase, "key replace --all-listed", 0)));
     assert!(is_shut_out(&phone));
 }
@@ -282,42 +290,60 @@ fn an_account_that_one_device_closed_and_opened_again_is_not_taken_for_whole() {
     let phone = bob.laptop.copied(&bob.world, "phone");
     phone.ok(&format!("join {}", bob.link));
     bob.laptop.with(&bob.phrase, "--phrase unregister", 0);
-    bob.laptop.ok(&format!("register {} robert", bob.home.hint));
+    bob.laptop.with(&bob.phrase, &format!("register {} robert", bob.home.hint), 0);
     assert!(!bob.is_misled(&bob.laptop, &phone), "K1111: the stolen phone still writes");
 }
 
-/// Whether the laptop is misled once the phone has left a silent home, joined, and run `line`.
-fn is_misled_by_an_untold_move(line: &str) -> bool {
+#[test]
+fn a_move_that_the_home_cannot_be_told_of_changes_nothing() {
     let mut bob = Bob::new();
     let (phone, next) = (bob.laptop.copied(&bob.world, "phone"), bob.world.server("den", 1));
     stop_all(&mut bob.home, Signal::TERM);
-    phone.ok(&format!("--timeout 5s home change {}", next.hint));
-    start(&mut bob.home);
+    let change = format!("--timeout 5s home change {}", next.hint);
+    assert!(phone.with(&bob.phrase, &change, Kind::Unreachable as i32).contains("--anyway"));
+    assert_eq!(phone.ok("home show"), bob.laptop.ok("home show"));
     phone.ok(&format!("join {}", bob.link));
-    phone.ok(line);
-    bob.is_misled(&bob.laptop, &phone)
+    start(&mut bob.home);
+    bob.laptop.with(&bob.phrase, "key replace", 0);
+    assert!(is_shut_out(&phone), "K1113: the stolen phone still reads");
 }
 
 #[test]
 fn key_sync_tells_a_former_home_of_a_move_that_it_missed() {
-    assert!(!is_misled_by_an_untold_move("key sync"), "K1113: the stolen phone still writes");
-}
-
-#[test]
-fn a_move_that_the_former_home_missed_hides_no_group() {
-    assert!(!is_misled_by_an_untold_move("send Guild hi"), "K1113: the stolen phone still writes");
-}
-
-#[test]
-#[should_panic(expected = "K1113: the stolen phone still writes")]
-fn a_move_that_nobody_was_told_of_hides_no_group() {
     let mut bob = Bob::new();
     let (phone, next) = (bob.laptop.copied(&bob.world, "phone"), bob.world.server("den", 1));
     stop_all(&mut bob.home, Signal::TERM);
-    phone.ok(&format!("--timeout 5s home change {}", next.hint));
-    phone.ok(&format!("join {}", bob.link));
+    let change = format!("--timeout 5s home change {} --anyway", next.hint);
+    assert!(phone.with(&bob.phrase, &change, 0).contains("was not told"));
     start(&mut bob.home);
-    assert!(!bob.is_misled(&bob.laptop, &phone), "K1113: the stolen phone still writes");
+    phone.ok(&format!("join {}", bob.link));
+    phone.with(&bob.phrase, "--phrase key sync", 0);
+    bob.laptop.with(&bob.phrase, "key replace", 0);
+    assert!(is_shut_out(&phone), "K1113: the stolen phone still reads");
+}
+
+#[test]
+fn a_device_that_was_restored_with_no_home_joins_nothing_until_it_knows_it() {
+    let bob = Bob::new();
+    let (phone, join) = (bob.world.user("phone"), format!("join {} --as bob", bob.link));
+    phone.with(&bob.phrase, "key restore", 0);
+    phone.fails(&join, Kind::Usage, "key restore SERVER");
+    phone.with(&bob.phrase, &format!("key restore {}", bob.home.hint), 0);
+    phone.ok(&join);
+    bob.laptop.with(&bob.phrase, "key replace", 0);
+    assert!(is_shut_out(&phone));
+}
+
+#[test]
+fn a_group_that_was_forgotten_before_the_first_home_holds_up_success() {
+    let bob = Bob::new();
+    let (phone, laptop) = (bob.world.member("cyd", &bob.link), bob.world.user("cyds-laptop"));
+    let phrase = phone.save_phrase();
+    phone.ok("group forget Guild");
+    phone.ok(&format!("register {} cyd", bob.home.hint));
+    let restored = laptop.with(&phrase, &format!("key restore {}", bob.home.hint), 0);
+    assert!(restored.contains("may be missing"), "{restored}");
+    laptop.with(&phrase, "key replace", Kind::PartlyDone as i32);
 }
 
 #[test]
@@ -354,7 +380,7 @@ fn a_group_that_no_home_lists_takes_the_key_from_its_server() {
     let bob = Bob::new();
     let phone = bob.world.user("phone");
     phone.with(&bob.phrase, "key restore", 0);
-    phone.ok(&format!("join {} --as bob", bob.link));
+    phone.with(&bob.phrase, &format!("--phrase join {} --as bob", bob.link), 0);
     bob.laptop.ok(&format!("group create Own --server {}", bob.server.hint));
     bob.laptop.with(&bob.phrase, "key replace", 0);
     assert!(is_shut_out(&phone), "K1116: the server keeps the key from its other group");
@@ -368,39 +394,33 @@ fn a_replacement_that_nobody_can_take_leaves_the_device_no_new_key() {
     phone.run("key replace", bob.phrase.as_bytes());
     bob.laptop.ok(&format!("join {}", bob.link));
     bob.laptop.with(&bob.phrase, "key replace", 0);
-    let (_, _, errors) = phone.run(&format!("join {} --as bob", bob.link), b"");
+    let (_, _, errors) =
+        phone.run(&format!("--phrase join {} --as bob", bob.link), bob.phrase.as_bytes());
     assert!(errors.contains("has been replaced"), "K1112: the phone has the new key: {errors}");
 }
 
 #[test]
-fn a_home_that_only_a_roster_names_holds_up_every_replacement() {
-    let mut bob = Bob::new();
+fn a_thief_cannot_change_the_home_or_do_without_it() {
+    let bob = Bob::new();
     bob.laptop.ok(&format!("join {}", bob.link));
-    let (phone, next) = (bob.laptop.copied(&bob.world, "phone"), bob.world.server("den", 1));
-    stop_all(&mut bob.home, Signal::TERM);
-    phone.ok(&format!("--timeout 5s home change {}", next.hint));
-    start(&mut bob.home);
-    // The first takes that home out of the roster.
-    let tablet = bob.laptop.copied(&bob.world, "tablet");
-    for device in [&bob.laptop, &tablet] {
-        let errors = device.with(&bob.phrase, "key replace", Kind::PartlyDone as i32);
-        assert!(errors.contains("--all-listed"), "K1113: {errors}");
+    let (named, den) = (bob.home_in_roster(), bob.world.server("den", 1).hint.clone());
+    for line in [&format!("home change {den}"), "home clear", &format!("register {den} bob")] {
+        bob.laptop.fails(line, Kind::Usage, "recovery phrase");
     }
-    tablet.with(&bob.phrase, "key replace --all-listed", 0);
-    tablet.with(&bob.phrase, "key replace", 0);
+    assert_eq!(bob.home_in_roster(), named);
 }
 
 #[test]
-fn a_replacement_on_another_device_names_no_home_that_the_user_has_left() {
+fn a_replacement_on_another_device_goes_by_the_home_that_the_user_has_moved_to() {
     let bob = Bob::new();
     bob.laptop.ok(&format!("join {}", bob.link));
     let (phone, next) = (bob.laptop.copied(&bob.world, "phone"), bob.world.server("den", 1));
-    bob.laptop.ok(&format!("home change {}", next.hint));
-    for _ in 0..2 {
-        let warning = phone.with(&bob.phrase, "key replace", 0);
-        assert!(bob.home_in_roster().is_null(), "K904: the group names a home");
-        assert!(warning.contains("home change"), "{warning}");
-    }
+    bob.laptop.with(&bob.phrase, &format!("home change {}", next.hint), 0);
+    let named = bob.home_in_roster();
+    assert!(phone.with(&bob.phrase, "key replace", 0).contains("has changed your home"));
+    assert_eq!(bob.home_in_roster(), named, "K904: the group names another home");
+    assert_eq!(phone.ok("home show"), bob.laptop.ok("home show"));
+    assert_eq!(phone.with("", "send Guild mine", 0), "");
 }
 
 #[test]
@@ -411,7 +431,7 @@ fn a_new_account_brings_the_key_back_after_a_loss() {
     bob.ada.ok(&format!("backup kept {config}"));
     bob.laptop.with(&bob.phrase, "key replace", 0);
     bob.laptop.with(&bob.phrase, "--phrase unregister", 0);
-    bob.laptop.ok(&format!("register {} robert", bob.home.hint));
+    bob.laptop.with(&bob.phrase, &format!("register {} robert", bob.home.hint), 0);
     destroy(&mut bob.server);
     bob.ada.ok(&format!("restore kept {config} --replica 0"));
     start(&mut bob.server);
@@ -447,7 +467,7 @@ fn a_replacement_and_a_change_of_home_that_it_overtakes_both_succeed() {
     let at_server = |it| bob.server.process_ids().into_iter().for_each(|id| signal(id, it));
     at_server(Signal::STOP);
     let change = format!("--timeout 10m home change {} --handle robert", next.hint);
-    let changing = bob.laptop.spawn(&change);
+    let changing = bob.laptop.spawn_with(&change, &bob.phrase);
     eventually("the profile has moved", || bob.laptop.column("home show", "handle") == ["robert"]);
     // It must be stopped with no lock to itself.
     let locks = ["home.lock", "lock"].map(|it| File::open(bob.laptop.profile.join(it)).unwrap());
@@ -479,7 +499,6 @@ fn a_group_that_the_home_missed_is_listed_once_it_answers() {
 }
 
 #[test]
-#[should_panic(expected = "K1291: the phone still writes")]
 fn a_group_that_the_home_missed_gets_the_key_although_its_device_never_called_again() {
     assert!(!is_misled_by_an_unlisted_join("group list"), "K1291: the phone still writes");
 }
@@ -516,7 +535,7 @@ fn a_group_that_the_user_has_left_is_no_sign_of_another_devices_move() {
     let next = bob.world.server("den", 1);
     bob.laptop.ok(&format!("join {}", bob.link));
     bob.laptop.ok("leave Guild");
-    bob.laptop.ok(&format!("home change {}", next.hint));
+    bob.laptop.with(&bob.phrase, &format!("home change {}", next.hint), 0);
     for _ in 0..2 {
         let warning = bob.laptop.with(&bob.phrase, "key replace", 0);
         assert!(!warning.contains("another device"), "K1293: {warning}");
@@ -524,37 +543,13 @@ fn a_group_that_the_user_has_left_is_no_sign_of_another_devices_move() {
 }
 
 #[test]
-fn a_home_that_only_a_silent_roster_named_holds_up_the_next_replacement() {
-    let mut bob = Bob::new();
-    bob.laptop.ok(&format!("join {}", bob.link));
-    let (phone, next) = (bob.laptop.copied(&bob.world, "phone"), bob.world.server("den", 1));
-    stop_all(&mut bob.home, Signal::TERM);
-    phone.ok(&format!("--timeout 5s home change {}", next.hint));
-    start(&mut bob.home);
-    stop_all(&mut bob.server, Signal::TERM);
-    bob.laptop.with(&bob.phrase, "--timeout 3s key replace", Kind::Unreachable as i32);
-    start(&mut bob.server);
-    let (code, ..) = bob.laptop.run("key replace", bob.phrase.as_bytes());
-    assert!(code != 0, "K1113: the second try has no doubt");
-}
-
-#[test]
 fn a_device_that_has_cleared_its_home_hides_no_group() {
-    for is_home_down in [false, true] {
-        let mut bob = Bob::new();
-        let phone = bob.laptop.copied(&bob.world, "phone");
-        phone.ok("home clear");
-        if is_home_down {
-            stop_all(&mut bob.home, Signal::TERM);
-        }
-        phone.ok(&format!("join {} --as bob", bob.link));
-        if is_home_down {
-            start(&mut bob.home);
-            phone.ok("key sync");
-        }
-        bob.laptop.with(&bob.phrase, "key replace", 0);
-        assert!(is_shut_out(&phone), "K1420: the phone still reads");
-    }
+    let bob = Bob::new();
+    let phone = bob.laptop.copied(&bob.world, "phone");
+    phone.with(&bob.phrase, "home clear", 0);
+    phone.ok(&format!("join {} --as bob", bob.link));
+    let errors = bob.laptop.with(&bob.phrase, "key replace", Kind::PartlyDone as i32);
+    assert!(errors.contains("--all-listed"), "K1420: {errors}");
 }
 
 #[test]
@@ -562,7 +557,7 @@ fn a_restore_lists_the_groups_that_its_device_had_before() {
     let bob = Bob::new();
     let phone = bob.world.user("phone");
     phone.with(&bob.phrase, "key restore", 0);
-    phone.ok(&format!("join {} --as bob", bob.link));
+    phone.with(&bob.phrase, &format!("--phrase join {} --as bob", bob.link), 0);
     phone.with(&bob.phrase, &format!("key restore {}", bob.home.hint), 0);
     bob.laptop.with(&bob.phrase, "key replace", 0);
     assert!(is_shut_out(&phone), "K1421: the phone still reads");

@@ -212,6 +212,13 @@ impl<'a> State<'a> {
                 self.change_row(user, |row| _ = row.profile.home.take_if(|_| keys.1 > 0));
             }
             Fact::CertifyAtHome(user, ref keys) => self.certify(user, **keys, position),
+            Fact::Rehome(user, ref named) => {
+                let (recovery, home) = **named;
+                // A breach, unless it is their own recovery key.
+                let number = self.keys.get(&user).map_or(0, |it| it.1);
+                self.set_keys(user, Some((recovery, number)), position);
+                self.change_row(user, |row| row.profile.home = home);
+            }
             Fact::Upgrade => self.upgrade(time),
             Fact::Loss { .. } => {
                 (self.settings.format..3).for_each(|_| self.upgrade(time));

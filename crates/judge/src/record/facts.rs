@@ -140,6 +140,8 @@ pub enum Fact {
     /// The authority commits a certificate of the user's.
     Certify(UserNumber, Box<Keys>),
     CertifyAtHome(UserNumber, Box<Keys>),
+    /// The authority commits the home that the user's recovery key, which this stands for, has named.
+    Rehome(UserNumber, Box<([u8; 16], Option<Key>)>),
     /// An admission that shows the user's keys.
     Keyed(Box<(Keys, Fact)>),
     /// A circle's owner names its heir, or nobody.

@@ -184,6 +184,7 @@ impl Observer<'_> {
                     nonce: rand::random(),
                     entries,
                     home: None,
+                    proof: None,
                     sealed: None,
                 });
             }

@@ -96,6 +96,7 @@ async fn submit(
         nonce: rand::random(),
         entries,
         home: None,
+        proof: None,
         sealed: None,
     };
     let request = match world.plan.scenario.clients.route {

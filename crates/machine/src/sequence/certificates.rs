@@ -1,7 +1,9 @@
 //! How a user's certificate takes effect: in all their streams, in one command. The group-wide
 //! stream alone says which key is theirs, so no answer about a key depends on a circle.
 
-use guildhall_protocol::{Certificate, Content, GroupId, Keys, PublicKey, Refusal, Salt, StreamId};
+use guildhall_protocol::{
+    Certificate, Content, GroupId, Keys, PublicKey, Refusal, Residence, Salt, StreamId,
+};
 
 use crate::{Caused, Changes, Group, LostKey, Outcome, TenureId, View};
 
@@ -17,6 +19,16 @@ impl Group {
     /// Whether `certificate` is news that the group would commit.
     pub fn takes_certificate(&self, user: PublicKey, certificate: &Certificate) -> bool {
         self.group_wide().is_some_and(|it| it.state().takes_certificate(user, certificate))
+    }
+
+    /// Whether it would commit `residence`.
+    pub fn takes_residence(
+        &self,
+        user: PublicKey,
+        recovery: PublicKey,
+        residence: &Residence,
+    ) -> bool {
+        self.group_wide().is_some_and(|it| it.state().takes_residence(user, recovery, residence))
     }
 
     fn streams_for(&self, user: PublicKey, certificate: &Certificate) -> Vec<StreamId> {

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use guildhall_protocol::{Contact, FORMAT_3, PublicKey, Salt, StreamId};
+use guildhall_protocol::{Contact, Content, FORMAT_3, Hint, PublicKey, Salt, StreamId};
 
 use super::Sequencer;
 use crate::format::Rule;
@@ -150,6 +150,24 @@ impl View {
             HomeStep::StandbyMoved { hint, salt } => self.move_standby(id, hint, salt, changes)?,
             HomeStep::Certify { user, certificate, home, salt } => {
                 return self.certify_at(id, (user, certificate), home, salt, changes);
+            }
+            HomeStep::Rehome { user, recovery, residence, salt } => {
+                let sequencer = self.sequencer(id, salt, changes);
+                let mut sequencer = sequencer.filter(|it| it.group.tenure.takes_writes())?;
+                if sequencer.group.takes_residence(user, recovery, &residence) {
+                    let (stream, home) = (id.group.stream(), residence.home.clone());
+                    sequencer.bring_up_to_date(stream).ok()?;
+                    sequencer
+                        .author(stream, Content::Rehome { user, recovery, residence }, None)
+                        .ok()?;
+                    let news = home
+                        .filter(Hint::within_limits)
+                        .map(Contact::Hint)
+                        .filter(|it| sequencer.group.homes.wants(it));
+                    news.into_iter().for_each(|it| sequencer.keep_home(it.hint().server, Some(it)));
+                    changes.caused.push(Caused::contact(id.group, user));
+                    changes.readers.push((id, user));
+                }
             }
             HomeStep::Commit { card, salt } => {
                 let (home, contact) = (card.value.hint.server, Contact::Card(card));

@@ -51,6 +51,11 @@ pub(crate) fn path_of(key: &PublicKey) -> Hash {
     path
 }
 
+/// The start of the hash by which a map keeps `key`.
+pub fn path_start(key: &PublicKey) -> [u8; 8] {
+    path_of(key).0.as_chunks().0[0]
+}
+
 fn leaf_hash<V: MapValue>(key: &PublicKey, value: &V) -> Hash {
     hash(Tag::MapLeaf, &(key, value.stripped().as_ref().unwrap_or(value)))
 }
@@ -110,9 +115,14 @@ impl<V: MapValue> MerkleMap<V> {
 
     /// The value of a key whose hash begins with `start`. It sees no deferred edit.
     pub fn get_by_path(&self, start: [u8; 8]) -> Option<&V> {
+        self.row_by_path(start).map(|(_, value)| value)
+    }
+
+    /// The same, with the key.
+    pub fn row_by_path(&self, start: [u8; 8]) -> Option<(&PublicKey, &V)> {
         let mut path = Hash::ZERO;
         path.0[..8].copy_from_slice(&start);
-        self.rows_near(&path).iter().find(|row| row.may_be_at(&path)).map(|row| &row.leaf.1)
+        self.rows_near(&path).iter().find(|row| row.may_be_at(&path)).map(Row::pair)
     }
 
     /// The last of the rows with the highest [rank](MapValue::rank). It costs as much as a lookup.

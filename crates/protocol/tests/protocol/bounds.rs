@@ -102,6 +102,7 @@ fn requests_are_limited() {
     limit(ENTRIES_MAX, |count| {
         let entries = vec![join.clone(); count];
         taken(Request::Submit(Submit {
+            proof: None,
             sealed: None,
             group,
             tenure: 0,

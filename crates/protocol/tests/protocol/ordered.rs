@@ -11,7 +11,16 @@ fn three_messages() -> Submit {
     let stream = group.main();
     let write = |text| Addressed { stream, entry: group.entry(&key("ada"), stream, message(text)) };
     let (group, entries) = (group.group(), ["one", "two", "three"].map(write).into());
-    Submit { group, tenure: 2, record: None, nonce: [2; 16], entries, home: None, sealed: None }
+    Submit {
+        group,
+        tenure: 2,
+        record: None,
+        nonce: [2; 16],
+        entries,
+        home: None,
+        proof: None,
+        sealed: None,
+    }
 }
 
 fn sealed(submit: &Submit) -> Submit {

@@ -124,7 +124,8 @@ pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answe
         | ReplicaRequest::Vouch { .. }
         | ReplicaRequest::HasStarted
         | ReplicaRequest::HasInquired { .. }
-        | ReplicaRequest::Leases { .. } => return Ok(PeerFrame::No),
+        | ReplicaRequest::Leases { .. }
+        | ReplicaRequest::SpreadKeys => return Ok(PeerFrame::No),
         ReplicaRequest::FirstParts(stretches) => {
             let state = &replica.shard(stretches.first().ok_or(PeerFrame::No)?.0.group).state;
             let view = state.view();

@@ -67,6 +67,7 @@ pub(crate) enum Update {
     Known(Option<Arc<Known>>),
     Accounts(Vec<PublicKey>),
     Unregistered(Vec<PublicKey>),
+    KeyChanges(Vec<(PublicKey, Option<guildhall_protocol::KeyChange>)>),
     /// Ends the whole directory, and recurs if the card changes.
     Whole {
         card: Box<Signed<Card>>,

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use guildhall_machine::Known;
-use guildhall_protocol::{Card, GroupId, PublicKey, Signed};
+use guildhall_protocol::{Card, GroupId, KeyChange, PublicKey, Signed};
 use guildhall_replica::Unfiled;
 
 use super::message::Update;
@@ -22,13 +22,24 @@ pub(super) struct Mirror {
     accounts: HashSet<PublicKey>,
     /// Those of a new watch, which replace the others once it is whole. A restore may have lost some.
     arriving: Option<HashSet<PublicKey>>,
+    key_changes: BTreeMap<PublicKey, KeyChange>,
 }
 
 impl Mirror {
     pub fn new(memory_bytes: u64) -> Self {
         let (card, introductions_max, filed, unfiled, accounts, arriving) = Default::default();
         let unfiled_limit_bytes = memory_bytes / 64;
-        Self { card, introductions_max, filed, unfiled, unfiled_limit_bytes, accounts, arriving }
+        let key_changes = BTreeMap::new();
+        Self {
+            card,
+            introductions_max,
+            filed,
+            unfiled,
+            unfiled_limit_bytes,
+            accounts,
+            arriving,
+            key_changes,
+        }
     }
 
     pub fn known(&self, group: GroupId) -> Option<&Arc<Known>> {
@@ -37,6 +48,10 @@ impl Mirror {
 
     pub fn has_account(&self, user: &PublicKey) -> bool {
         self.accounts.contains(user) || self.arriving.as_ref().is_some_and(|it| it.contains(user))
+    }
+
+    pub fn key_change(&self, user: &PublicKey) -> Option<KeyChange> {
+        self.key_changes.get(user).copied()
     }
 
     pub fn begin_watch(&mut self) {
@@ -65,6 +80,12 @@ impl Mirror {
                 self.arriving.as_mut().unwrap_or(&mut self.accounts).extend(users);
             }
             Update::Unregistered(users) => users.iter().for_each(|it| _ = self.accounts.remove(it)),
+            Update::KeyChanges(changes) => {
+                for (user, change) in changes {
+                    self.key_changes.remove(&user);
+                    self.key_changes.extend(change.map(|it| (user, it)));
+                }
+            }
             Update::Whole { card, introductions_max } => {
                 (self.card, self.introductions_max) = (Some(*card), introductions_max);
                 self.arriving.take().into_iter().for_each(|whole| self.accounts = whole);

@@ -196,6 +196,10 @@ impl Directory for Mirrored {
         self.0.mirror.read().has_account(user)
     }
 
+    fn key_change(&self, user: &PublicKey) -> Option<guildhall_protocol::KeyChange> {
+        self.0.mirror.read().key_change(user)
+    }
+
     fn confirm_group(&self, group: GroupId) -> BoxFuture<'_, Result<(), Problem>> {
         Box::pin(self.0.catch_up(FrontRequest::ConfirmGroup(group)))
     }

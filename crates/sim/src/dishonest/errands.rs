@@ -144,6 +144,7 @@ impl Errands {
         let (group, entry) = self.any(&entries)?;
         let tenure = *self.liar.memory().chains.get(&group)?.current();
         let submit = Submit {
+            proof: None,
             sealed: None,
             group,
             tenure: tenure.number,

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use guildhall::config::{Config, FILE_NAME};
 use guildhall::local::LocalServer;
-use guildhall_protocol::{Hash, SecretKey};
+use guildhall_protocol::SecretKey;
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures");
 /// Only a hang takes this long.
@@ -88,6 +88,5 @@ pub fn adopt(program: &Path, directory: &Path, name: &str) -> LocalServer {
 }
 
 pub fn read_key(file: &Path) -> SecretKey {
-    let seed: Hash = fs::read_to_string(file).unwrap().trim().parse().unwrap();
-    SecretKey::from_seed(seed.0)
+    fs::read_to_string(file).unwrap().parse().unwrap()
 }

@@ -190,6 +190,7 @@ impl Authority {
             nonce: [2; 16],
             entries,
             home: None,
+            proof: None,
             sealed: None,
         };
         let judge = |Addressed { entry, .. }: &Addressed| {

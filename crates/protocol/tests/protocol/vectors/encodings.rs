@@ -22,7 +22,7 @@ fn attestation() -> Signed<Attestation> {
 
 fn vault() -> Box<Vault> {
     let vault = crate::keys::eve(1).vault([Note::Handle("eve".into())]).unwrap();
-    Vault { groups: vec![GroupId([5; 32])], ..vault }.into()
+    vault.into()
 }
 
 fn of_case(name: &str) -> &'static crate::cases::Exchange {
@@ -64,20 +64,13 @@ pub fn requests() -> Vec<Request> {
         Request::Amend(
             key("ben").sign(moved.chain.amendment(Provision::OwnerKey(recovery.public()))),
         ),
-        Request::Certify {
-            group,
-            tenure: 2,
-            user: eve.user(),
-            certificate: eve.credential().unwrap(),
-            residence: None,
-        },
         Request::Deposit(eve.signing().sign(Deposit { home, vault: vault() })),
         Request::Relist(recovery.sign(Relisting {
             home,
             over: vault().list_digest(),
             vault: Box::new(Vault {
                 gap: Some(Gap::Unlisted),
-                residence: Some(eve.signing().sign(Residence { user: eve.user(), home }).signature),
+                residence: eve.residence(7, Some(hint())).ok(),
                 ..*vault()
             }),
         })),

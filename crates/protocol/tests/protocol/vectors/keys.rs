@@ -58,6 +58,7 @@ fn typed() -> Value {
 fn restored() -> Value {
     let new = Keyring::generate([0x80; 16]);
     let earlier = Keyring::from(key("ada")).with_recovery([7; 16]).unwrap();
+    let unbound = Keyring::restore(&WORDS.parse().unwrap(), None).unwrap();
     let note = |byte| Note::Group { id: GroupId([byte; 32]), hints: vec![hint()] };
     let replaced = |keyring: &Keyring| {
         let mut vault = keyring.replacement(2).unwrap().vault([note(2)]).unwrap();
@@ -71,6 +72,8 @@ fn restored() -> Value {
         ("a new user with no home", &new, None, Ok(0)),
         ("a new user", &new, new.vault([note(1)]), Ok(0)),
         ("a new user's later key", &new, Some(replaced(&new)), Ok(3)),
+        ("a user of 0.6.0 with no home", &unbound, None, Ok(0)),
+        ("a later key of a user of 0.6.0", &unbound, Some(replaced(&unbound)), Ok(3)),
         ("an earlier user's later key", &earlier, Some(replaced(&earlier)), Ok(3)),
         ("an earlier user with no home", &earlier, None, Err(KeyError::NeedsHome)),
         ("another user's vault", &new, Some(replaced(&earlier)), Err(KeyError::NoAccount)),
@@ -93,5 +96,12 @@ fn restored() -> Value {
 }
 
 pub fn all() -> Value {
-    json!({ "typed": typed(), "restored": restored() })
+    let (keys, group) = (Keyring::generate([0x80; 16]), GroupId([1; 32]));
+    let bound = json!({
+        "phrase": keys.phrase().unwrap().to_string(), "home": encoded(&hint()), "group": group,
+        "settled": encoded(&keys.at_home(Some(&hint())).unwrap()),
+        "homeless": encoded(&keys.home_proof(None, group).unwrap().unwrap()),
+        "residence": encoded(&keys.residence(7, Some(hint())).unwrap()),
+    });
+    json!({ "bound": bound, "typed": typed(), "restored": restored() })
 }

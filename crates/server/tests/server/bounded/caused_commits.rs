@@ -34,16 +34,10 @@ pub fn under_key(scene: &Scene, user: &User, number: u32) -> Group {
 }
 
 async fn certify(scene: &Scene, user: &User, number: u32, replica: usize) -> bool {
-    let certificate = under_key(scene, user, number).client().keyring().credential().unwrap();
-    let request = Request::Certify {
-        group: scene.owner.id(),
-        tenure: 0,
-        user: user.id,
-        certificate,
-        residence: None,
-    };
-    match scene.wire(None).call((&scene.first, replica), &request).await {
-        Frame::Done => true,
+    let wire = scene.wire(None);
+    let request = wire.present(under_key(scene, user, number).client().keyring());
+    match wire.call((&scene.first, replica), &request).await {
+        Frame::Verdicts(_) => true,
         Frame::Problem(Problem::OverQuota(Quota::Bytes { retry_after_s: ..=300 })) => false,
         other => panic!("{other:?}"),
     }

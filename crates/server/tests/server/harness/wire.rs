@@ -116,6 +116,7 @@ impl Wire {
             nonce: [0; 16],
             entries,
             home: None,
+            proof: None,
         };
         match self.via.filter(|_| !self.is_server) {
             Some(home) => {
@@ -143,6 +144,12 @@ impl Wire {
             true => Request::Ask(user.sign(ask)),
             false => Request::for_ask(user, user.sign(ask), SECRET),
         }
+    }
+
+    /// A direct ask that is made for the certificate of `keys`.
+    pub fn present(&self, keys: &guildhall_protocol::Keyring) -> Request {
+        let ask = self.ask(keys.first(), Operation::Heads).ask().expect("it is one").value.clone();
+        Request::Ask(keys.signing().sign(Ask { certificate: keys.credential(), ..ask }))
     }
 
     /// That of a tenure which the reader does not know of is made up.

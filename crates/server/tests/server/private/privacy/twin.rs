@@ -41,7 +41,7 @@ pub enum Visible {
     /// Three newcomers join, whom a light tail skips.
     Crowd(usize),
     Nothing,
-    /// A stranger submits the certificate of their next key.
+    /// They show the certificate of their next key.
     ReplaceKey(usize),
     Purge,
     HandOff,
@@ -314,18 +314,10 @@ impl Twin {
             }
             Visible::ReplaceKey(user) => {
                 let keys = Keyring::from(insider(user)).with_recovery([1; 16]).unwrap();
-                let (user, certificate) =
-                    (keys.user(), keys.replacement(0).unwrap().credential().unwrap());
-                let request = Request::Certify {
-                    group: wire.group,
-                    tenure: wire.tenure,
-                    user,
-                    certificate,
-                    residence: None,
-                };
-                let frame =
-                    self.record("a certificate", (self.authority(), 0), wire, &request).await;
-                assert_eq!(frame, Frame::Done);
+                let request = wire.present(&keys.replacement(0).unwrap());
+                // Its answer is an insider's, so it is not compared.
+                let frame = wire.call((self.authority(), 0), &request).await;
+                assert!(matches!(frame, Frame::Verdicts(_)), "{frame:?}");
                 // Whoever has the old key is an outsider now.
                 let circles = [FORMER, 1, 2, 3, SHARED].map(|circle| self.creation(circle).stream);
                 let knocks =

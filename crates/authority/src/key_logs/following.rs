@@ -1,0 +1,217 @@
+//! One replica's copy of one home's list of changes, and the task that keeps it current.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use guildhall_flow::{CALL_LIMIT, backoff};
+use guildhall_host::{Lane, Route};
+use guildhall_link::Link;
+use guildhall_protocol::{Hint, KeyChange, PublicKey, path_start};
+use guildhall_replica::peer::{Heard, KeyCursor, PeerFrame, PeerRequest};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
+
+use super::KeyLogs;
+use super::published::{HOLD, Page};
+use crate::Authority;
+
+/// Anyone can name homes. The users of those past this limit, or with a longer list, are asked about
+/// one by one.
+const HOMES_MAX: usize = 4096;
+const CHANGES_MAX: usize = 1 << 20;
+/// The longest wait between two calls to a home that does not answer.
+const PAUSE_MAX: Duration = Duration::from_secs(60);
+const STEPS_SKIPPED: u32 = 4;
+
+#[derive(Default)]
+pub(super) struct Followed {
+    list: Mutex<List>,
+    /// Ends a pause between two calls.
+    hurry: Notify,
+}
+
+#[derive(Default)]
+struct List {
+    changes: BTreeMap<[u8; 8], KeyChange>,
+    cursor: KeyCursor,
+    /// The home has said that this is all, and has not failed since.
+    is_current: bool,
+    has_overflowed: bool,
+    /// When it last failed a call, and whether by silence.
+    failure: Option<(Instant, bool)>,
+}
+
+/// What this replica can say of a user without a call.
+#[derive(Default)]
+pub(super) struct Standing {
+    pub change: Option<KeyChange>,
+    /// Whether the home has no later word.
+    pub is_current: bool,
+}
+
+impl List {
+    fn take(&mut self, changes: &[KeyChange], is_from_start: bool, room: usize) {
+        if is_from_start {
+            (self.changes, self.cursor.digest, self.has_overflowed) = (BTreeMap::new(), 0, false);
+        }
+        self.is_current &= !is_from_start;
+        self.has_overflowed |= changes.len() > room;
+        for change in changes.iter().take(room) {
+            let old = self.changes.insert(change.user, *change).map_or(0, |it| it.digest());
+            self.cursor.digest = self.cursor.digest.wrapping_sub(old).wrapping_add(change.digest());
+        }
+    }
+}
+
+impl KeyLogs {
+    fn lists_of(&self, home: PublicKey) -> Vec<Arc<Followed>> {
+        let followed = self.followed.read();
+        let from = followed.range(Hint { server: home, addresses: Vec::new() }..);
+        from.take_while(|(hint, _)| hint.server == home).map(|(_, it)| it.clone()).collect()
+    }
+
+    pub(super) fn standing(&self, home: PublicKey, user: &PublicKey) -> Standing {
+        let (user, mut standing) = (path_start(user), Standing::default());
+        for followed in self.lists_of(home) {
+            let list = followed.list.lock();
+            standing.change = list.changes.get(&user).copied().or(standing.change);
+            if list.is_current && !list.has_overflowed {
+                return Standing { change: list.changes.get(&user).copied(), is_current: true };
+            }
+        }
+        standing
+    }
+
+    /// When the home at these addresses last failed a call, and whether by silence. It has its list try again.
+    pub(super) fn failure_at(&self, hint: &Hint) -> Option<(Instant, bool)> {
+        let followed = self.followed.read().get(hint)?.clone();
+        let failure = followed.list.lock().failure?;
+        if failure.0.elapsed() >= super::heads::RETRY_AFTER {
+            followed.hurry.notify_one();
+        }
+        Some(failure)
+    }
+
+    /// Notes how a call beside the list's own has gone.
+    pub(super) fn note_call(&self, hint: &Hint, failure: Option<(Instant, bool)>) {
+        let Some(followed) = self.followed.read().get(hint).cloned() else { return };
+        let mut list = followed.list.lock();
+        if list.is_current {
+            return;
+        }
+        list.failure = failure;
+        if failure.is_none() {
+            followed.hurry.notify_one();
+        }
+    }
+
+    fn room(&self) -> usize {
+        let held: usize =
+            self.followed.read().values().map(|it| it.list.lock().changes.len()).sum();
+        CHANGES_MAX.saturating_sub(held)
+    }
+
+    /// Has the lists of `home` that are not current try again now. Returns whether any is yet to.
+    pub(super) fn hurry(&self, home: PublicKey, since: Instant) -> bool {
+        let lists = self.lists_of(home);
+        let is_untried = |it: &&Arc<Followed>| it.list.lock().failure.is_none_or(|it| it.0 < since);
+        lists.iter().all(|it| !it.list.lock().is_current)
+            && lists.iter().filter(is_untried).map(|it| it.hurry.notify_one()).count() > 0
+    }
+}
+
+impl Authority {
+    /// Follows the home at `hint` for as long as a group here has a member there.
+    pub(super) fn follow_keys(self: &Arc<Self>, hint: &Hint) {
+        if self.key_logs.lists_of(hint.server).iter().any(|it| it.list.lock().is_current) {
+            return;
+        }
+        let mut all = self.key_logs.followed.write();
+        if all.len() < HOMES_MAX && !all.contains_key(hint) {
+            let followed = all.entry(hint.clone()).or_default().clone();
+            self.replica.spawn(self.clone().read_keys(hint.clone(), followed));
+        }
+    }
+
+    async fn read_keys(self: Arc<Self>, hint: Hint, followed: Arc<Followed>) {
+        let (host, began) = (&self.replica.host, Instant::now());
+        let link = Link::new(&hint, host.net.clone(), host.random.clone());
+        followed.list.lock().cursor.reader = host.random.below(u64::MAX);
+        let mut failures = 0u32;
+        while began.elapsed() < HOLD || self.has_use_for(&hint, &followed) {
+            let asked = Instant::now();
+            let Some(is_silent) = self.read_page(&link, &followed).await.err() else {
+                failures = 0;
+                continue;
+            };
+            {
+                let mut list = followed.list.lock();
+                // A call that ends while it waits says only that its replica has gone.
+                let was_current = std::mem::take(&mut list.is_current);
+                list.failure = (!was_current).then(|| (Instant::now(), is_silent));
+            }
+            failures = failures.saturating_add(1);
+            let step = failures.saturating_add(STEPS_SKIPPED);
+            let pause = backoff(step, PAUSE_MAX, host.random.below(u64::MAX));
+            _ = timeout(pause.saturating_sub(asked.elapsed()), followed.hurry.notified()).await;
+        }
+        self.key_logs.followed.write().remove(&hint);
+    }
+
+    /// Whether a group has a member there, and no other addresses of that home serve as well.
+    fn has_use_for(&self, hint: &Hint, own: &Arc<Followed>) -> bool {
+        let lists = self.key_logs.lists_of(hint.server);
+        let serving = lists.iter().find(|it| it.list.lock().is_current);
+        let mut views = self.replica.shards.iter().map(|shard| shard.view());
+        serving.is_none_or(|it| Arc::ptr_eq(it, own))
+            && views
+                .any(|view| view.groups.values().any(|it| it.homes.members_at(&hint.server) > 0))
+    }
+
+    /// Acts on one page, or waits until there may be one. A failure says whether the home was silent.
+    async fn read_page(self: &Arc<Self>, link: &Link, followed: &Followed) -> Result<(), bool> {
+        let (asked, cursor) = (Instant::now(), followed.list.lock().cursor);
+        let (frame, wait) = timeout(CALL_LIMIT, self.ask_for_page(link, cursor))
+            .await
+            .ok()
+            .flatten()
+            .ok_or_else(|| asked.elapsed() >= super::heads::PATIENCE)?;
+        let PeerFrame::KeyChanges { run, is_from_start, after, changes } = frame else {
+            return Err(false);
+        };
+        let room = if changes.is_empty() { 0 } else { self.key_logs.room() };
+        {
+            let mut list = followed.list.lock();
+            list.take(&changes, is_from_start, room);
+            (list.cursor.run, list.cursor.after, list.failure) = (run, after, None);
+            list.is_current |= changes.is_empty();
+        }
+        match changes.is_empty() {
+            true => timeout(HOLD + CALL_LIMIT, wait).await.ok().flatten().ok_or(false)?,
+            false => self.act_on(link.server(), changes).await,
+        }
+        // A home that answers at once and without end keeps no core busy.
+        tokio::time::sleep_until(asked + Duration::from_millis(20)).await;
+        Ok(())
+    }
+
+    async fn ask_for_page(
+        &self,
+        link: &Link,
+        cursor: KeyCursor,
+    ) -> Option<(PeerFrame, BoxFuture<'static, Option<()>>)> {
+        let own = self.replica.config.key.public();
+        if link.server() == own {
+            let Page { frame, wait } = self.key_page(own, cursor).await.ok()?;
+            return Some((frame, wait.map(Some).boxed()));
+        }
+        let request = PeerRequest::KeyChanges(cursor).to_bytes();
+        let (frame, mut rest) = link.errand(Route::Server, Lane::Live, request).await.ok()?;
+        let Heard::Peer(frame) = Heard::from_prefixed(&frame)? else { return None };
+        Some((frame, async move { rest.next_prefixed().await.ok()?.map(drop) }.boxed()))
+    }
+}

@@ -1,0 +1,162 @@
+//! Brings the rosters in step with the homes' lists when no request asks for it, so that a replaced key's
+//! tails and invites end.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use guildhall_flow::{SWEEP_PERIOD, WAIT_LIMIT};
+use guildhall_machine::{Group, LostKey, TenureId};
+use guildhall_protocol::{KeyChange, Member, MerkleMap, PublicKey};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::KeyLogs;
+use super::heads::Subject;
+use crate::Authority;
+
+const MEMBERS_AT_ONCE: usize = 32;
+/// In the command that begins a loss. Each of the rest is committed before its user's first request.
+const LOST_KEYS_MAX: usize = 1024;
+
+type Roster = MerkleMap<Member>;
+
+fn roster(group: &Group) -> Option<&Roster> {
+    Some(&group.group_wide()?.state().roster)
+}
+
+/// Looks at the rows that have changed since the last time, in the groups that the server governs and
+/// in its copies. It follows their homes, and tries again what is due.
+pub async fn keep_up(authority: Arc<Authority>) {
+    let mut seen = BTreeMap::<TenureId, Roster>::new();
+    loop {
+        let mut now = BTreeMap::new();
+        for group in authority.held_groups() {
+            let Some(new) = roster(&group).cloned() else { continue };
+            let old = seen.remove(&group.id()).unwrap_or_default();
+            now.insert(group.id(), new.clone());
+            if old.root() != new.root() {
+                authority.look_at(group, old).await;
+            }
+        }
+        seen = now;
+        let due = std::mem::take(&mut *authority.key_logs.due.lock());
+        authority.bring_up_to_date(due).await;
+        authority.key_logs.forget_heads_not_due();
+        sleep(SWEEP_PERIOD).await;
+    }
+}
+
+impl KeyLogs {
+    fn outdates(&self, user: &PublicKey, row: &Member) -> bool {
+        let change = row.profile.home.and_then(|home| self.standing(home, user).change);
+        change.is_some_and(|it| it.outdates(row.keys.number))
+    }
+
+    fn forget_heads_not_due(&self) {
+        let due = BTreeSet::from_iter(self.due.lock().iter().map(|(_, user)| *user));
+        self.kept.lock().retain(|user, _| due.contains(user));
+    }
+}
+
+impl Authority {
+    fn held_groups(&self) -> Vec<Arc<Group>> {
+        let views = self.replica.shards.iter().map(|shard| shard.view());
+        views.flat_map(|view| Vec::from_iter(view.groups.values().cloned())).collect()
+    }
+
+    /// Follows the homes of the rows that differ from `old`, and notes those that are outdated already.
+    async fn look_at(self: &Arc<Self>, group: Arc<Group>, old: Roster) {
+        let authority = self.clone();
+        let look = move || {
+            let (mut homes, mut due) = (BTreeSet::new(), Vec::new());
+            for (user, row) in roster(&group).into_iter().flat_map(|it| it.changes_from(&old)) {
+                let Some(row) = row.filter(|it| it.keys.recovery.is_some()) else { continue };
+                homes.extend(row.profile.home);
+                due.extend(authority.key_logs.outdates(user, row).then(|| (group.id(), *user)));
+            }
+            let hints = homes.into_iter().flat_map(|home| group.homes.hints_of(home));
+            (Vec::from_iter(hints.cloned()), due)
+        };
+        let (hints, due) = self.replica.host.threads.bulk(look).await;
+        hints.iter().for_each(|hint| self.follow_keys(hint));
+        self.key_logs.due.lock().extend(due);
+    }
+
+    /// Acts on a page of the list of `home`.
+    pub(super) async fn act_on(self: &Arc<Self>, home: PublicKey, changes: Vec<KeyChange>) {
+        let groups = self.held_groups();
+        let find = move || {
+            let mut outdated = BTreeSet::new();
+            for group in groups.iter().filter(|it| it.homes.members_at(&home) > 0) {
+                let outdates = |change: &KeyChange| {
+                    let (user, row) = roster(group)?.row_by_path(change.user)?;
+                    (row.profile.home == Some(home) && change.outdates(row.keys.number))
+                        .then(|| (group.id(), *user))
+                };
+                outdated.extend(changes.iter().filter_map(outdates));
+            }
+            outdated
+        };
+        let outdated = self.replica.host.threads.bulk(find).await;
+        // A group that takes no writes must not hold up the list. The next sweep finds the rest.
+        self.key_logs.due.lock().extend(&outdated);
+        _ = timeout(WAIT_LIMIT, self.bring_up_to_date(outdated)).await;
+    }
+
+    async fn bring_up_to_date(self: &Arc<Self>, members: BTreeSet<(TenureId, PublicKey)>) {
+        self.key_logs.due.lock().extend(&members);
+        let one = |member| async move {
+            if self.is_brought_up_to_date(member).await {
+                self.key_logs.due.lock().remove(&member);
+            }
+        };
+        stream::iter(members).for_each_concurrent(MEMBERS_AT_ONCE, one).await;
+    }
+
+    async fn is_brought_up_to_date(self: &Arc<Self>, (id, user): (TenureId, PublicKey)) -> bool {
+        let local = self.tenure(id);
+        let Some(group) = local.glance().map(|cut| cut.group) else { return true };
+        let is_outdated = group.member(&user).is_some_and(|row| self.key_logs.outdates(&user, row));
+        let Some(subject) = Subject::member(&group, user).filter(|_| is_outdated) else {
+            return true;
+        };
+        let takes_writes = group.tenure.takes_writes();
+        drop(group);
+        let number = self.key_logs.standing(subject.home, &user).change.map(|it| it.number);
+        if !takes_writes
+            && self.key_logs.kept.lock().get(&user).map(|it| it.certificate.number) >= number
+        {
+            return false;
+        }
+        let Some(head) = self.news_of(&subject, true).await else { return false };
+        self.key_logs.kept.lock().insert(user, head.clone());
+        takes_writes && local.take_head(user, head).await.is_ok()
+    }
+
+    /// The keys that `copy` lacks, by the homes that answer in time. A copy may be older than a replacement.
+    pub(crate) async fn lost_keys(self: &Arc<Self>, copy: &Group) -> Vec<LostKey> {
+        let (logs, began) = (&self.key_logs, Instant::now());
+        let catch_up = async {
+            let due = || {
+                BTreeSet::from_iter(logs.due.lock().iter().copied().filter(|it| it.0 == copy.id()))
+            };
+            let held = self.tenure(copy.id()).glance()?.group;
+            self.look_at(held, Roster::default()).await;
+            while copy.homes.all().filter(|(home, _)| logs.hurry(*home, began)).count() > 0 {
+                sleep(Duration::from_millis(50)).await;
+            }
+            self.bring_up_to_date(due()).await;
+            Some(())
+        };
+        _ = timeout(super::heads::PATIENCE * 2, catch_up).await;
+        let kept = logs.kept.lock();
+        let news = kept.iter().filter(|(user, it)| copy.takes_certificate(**user, &it.certificate));
+        let lost = news.map(|(user, head)| LostKey {
+            user: *user,
+            certificate: head.certificate.clone().into(),
+            home: head.residence.as_ref().and_then(|it| it.server()),
+        });
+        lost.take(LOST_KEYS_MAX).collect()
+    }
+}

@@ -1,0 +1,252 @@
+//! Authorities pull a user's key and home from that home. No group here is told by a client.
+
+use std::time::Duration;
+
+use guildhall_client::{Client, Error, Group, Options, View};
+use guildhall_protocol::{
+    Block, Blocked, Content, Hint, InviteLink, KeyError, Keyring, Policy, Problem, Refusal, decode,
+    encode,
+};
+use guildhall_testhost::{Node, run};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::federation::*;
+
+fn no_tail() -> View {
+    View { tail: None, ..View::default() }
+}
+
+fn eve() -> Keyring {
+    Keyring::generate([1; 16])
+}
+
+/// What a device at `home` stores, and so what its thief has.
+fn stored(home: &Hint) -> Keyring {
+    decode(&encode(&eve().at_home(Some(home)).unwrap())).unwrap()
+}
+
+fn is_replaced(error: Option<Error>) -> bool {
+    matches!(
+        error,
+        Some(
+            Error::Refused(Refusal::WrongKey(1..))
+                | Error::Blocked { block: Block { what: Blocked::Key, .. }, .. }
+        )
+    )
+}
+
+impl Federation {
+    fn at(&self, home: &Hint, keys: Keyring, direct: bool) -> Client {
+        let options = Options { home: Some(home.clone()), direct, ..Options::default() };
+        Client::new(keys, self.environment(), options)
+    }
+
+    /// Her laptop, which has the phrase and knows of no group.
+    async fn laptop(&self) -> Client {
+        let laptop = self.at(&self.home, eve(), false);
+        laptop.register("eve").await.unwrap();
+        laptop
+    }
+
+    /// Her phone, which goes around the home and lists nothing there.
+    fn phone(&self) -> Client {
+        self.at(&self.home, stored(&self.home), true)
+    }
+
+    async fn joined_by_phone(&self) -> Group {
+        self.phone().join(&self.link, &no_tail()).await.unwrap().group().clone()
+    }
+
+    /// To a group at a server that has never heard of her or her home.
+    async fn far_link(&self) -> InviteLink {
+        let other = self.owner.client().found(&self.second, "Other", Policy::Full).await.unwrap();
+        other.invite(&[other.id().stream()], HOUR, None).await.unwrap()
+    }
+
+    async fn home_in_roster(&self) -> Option<guildhall_protocol::PublicKey> {
+        let roster = self.owner.roster(self.stream).await.unwrap();
+        roster.members.get(&eve().user()).unwrap().profile.home
+    }
+
+    async fn moved_to(&self, home: &Hint, from: &Hint) -> Client {
+        let options = Options {
+            home: Some(home.clone()),
+            former_homes: vec![from.clone()],
+            ..Options::default()
+        };
+        let client = Client::new(eve(), self.environment(), options);
+        client.register("eve").await.unwrap();
+        assert_eq!(client.tell_former_homes().await, []);
+        client
+    }
+}
+
+async fn replace(laptop: &Client) -> Client {
+    let next = laptop.replacement(&[]).await.unwrap();
+    assert_eq!(next.groups.len(), 0);
+    assert_eq!(next.client.announce_keys(&[]).await, <_>::default());
+    next.client
+}
+
+#[test]
+fn a_replacement_ends_the_tail_and_the_key_in_a_group_that_nobody_lists() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let (laptop, stolen) = (world.laptop().await, world.joined_by_phone().await);
+        let mut tail = stolen.resume(&View::default()).await.unwrap();
+        catch_up(&mut tail).await;
+        replace(&laptop).await;
+        // The owner's read shows that the commit waited for no request of the thief's.
+        let roster = world.owner.roster(world.stream).await.unwrap();
+        let row = roster.members.get(&eve().user()).unwrap();
+        assert_eq!((row.keys.number, row.profile.home), (1, Some(world.home.server)));
+        let end = async {
+            loop {
+                if let Err(error) = tail.next().await {
+                    break error;
+                }
+            }
+        };
+        assert!(is_replaced(timeout(HOUR, end).await.ok()));
+        assert!(is_replaced(stolen.send_text(world.stream, "mine").await.err()));
+    });
+}
+
+#[test]
+fn a_replaced_key_joins_and_founds_nothing_at_a_server_that_has_never_heard_of_its_user() {
+    for direct in [false, true] {
+        run(async move {
+            let world = Federation::new(Policy::Full).await;
+            let (mine, link) = (replace(&world.laptop().await).await, world.far_link().await);
+            let thief = world.at(&world.home, stored(&world.home), direct);
+            assert!(is_replaced(thief.join(&link, &no_tail()).await.err()), "K430: it has joined");
+            assert!(is_replaced(thief.found(&world.third, "Own", Policy::Full).await.err()));
+            mine.join(&link, &no_tail()).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_stolen_key_can_neither_hide_its_home_nor_pass_for_an_earlier_users() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let (link, keys) = (world.far_link().await, stored(&world.home));
+        world.laptop().await;
+        world.joined_by_phone().await;
+        let unproven = Some(KeyError::UnprovenHome.into());
+        let homeless = Client::new(keys.clone(), world.environment(), Options::default());
+        assert_eq!(homeless.join(&link, &no_tail()).await.err(), unproven);
+        assert_eq!(
+            world.at(&world.third, keys.clone(), true).join(&link, &no_tail()).await.err(),
+            unproven
+        );
+
+        let bare = homeless.with_keys(keys.first().clone().into());
+        let is_declined =
+            |error| matches!(error, Some(Error::Declined { problem: Problem::BadRequest(_), .. }));
+        assert!(is_declined(bare.join(&link, &no_tail()).await.err()));
+        assert!(is_declined(bare.found(&world.third, "Own", Policy::Full).await.err()));
+        let cleared = bare.invited(&world.link).write(world.stream, Content::SetHome(None)).await;
+        assert!(is_declined(cleared.err()));
+        assert_eq!(world.home_in_roster().await, Some(world.home.server));
+    });
+}
+
+#[test]
+fn a_change_of_home_reaches_a_group_that_nobody_lists_and_so_does_the_next_key() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        world.laptop().await;
+        let (stolen, link) = (world.joined_by_phone().await, world.far_link().await);
+        let laptop = world.moved_to(&world.third, &world.home).await;
+        assert_eq!(world.home_in_roster().await, Some(world.third.server), "K1010");
+        world.owner.audit(world.stream, 1, |_| {}).await.unwrap();
+
+        // The former home is not told of this key. It only keeps the way.
+        replace(&world.at(&world.third, laptop.keyring().clone(), false)).await;
+        assert!(is_replaced(stolen.snapshot().await.err()));
+        assert!(is_replaced(world.phone().join(&link, &no_tail()).await.err()));
+    });
+}
+
+#[test]
+fn a_user_who_moves_back_stays_there_although_the_other_home_is_gone() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        world.laptop().await;
+        world.joined_by_phone().await;
+        world.moved_to(&world.third, &world.home).await;
+        world.moved_to(&world.home, &world.third).await;
+        world.each_replica(&world.third, Node::kill);
+        sleep(HOUR).await;
+        assert_eq!(world.home_in_roster().await, Some(world.home.server));
+    });
+}
+
+#[test]
+fn a_group_that_was_joined_while_the_home_was_down_takes_the_key() {
+    for outage in [Duration::ZERO, HOUR] {
+        run(async move {
+            let world = Federation::new(Policy::Full).await;
+            let laptop = world.laptop().await;
+            world.each_replica(&world.home, Node::kill);
+            let stolen = world.joined_by_phone().await;
+            sleep(outage).await;
+            start(&world.world, "home", world.home.addresses.len()).await;
+            replace(&laptop).await;
+            assert!(is_replaced(stolen.snapshot().await.err()), "K1291: the phone still reads");
+        });
+    }
+}
+
+#[test]
+fn an_authority_that_was_down_or_has_just_got_the_group_serves_no_replaced_key() {
+    for is_handed_off in [false, true] {
+        run(async move {
+            let world = Federation::new(Policy::Full).await;
+            let (laptop, stolen) = (world.laptop().await, world.joined_by_phone().await);
+            if is_handed_off {
+                world.owner.hand_off(&world.second).await.unwrap();
+                replace(&laptop).await;
+            } else {
+                world.each_replica(&world.first, Node::kill);
+                replace(&laptop).await;
+                start(&world.world, "first", 3).await;
+            }
+            assert!(is_replaced(stolen.snapshot().await.err()));
+        });
+    }
+}
+
+#[test]
+fn a_silent_home_holds_its_user_up_once_and_not_for_long() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        world.laptop().await;
+        world.each_replica(&world.home, Node::pause);
+        let began = Instant::now();
+        let group = world.joined_by_phone().await;
+        assert!(began.elapsed() < Duration::from_secs(3), "{:?}", began.elapsed());
+        for _ in 0..20 {
+            let began = Instant::now();
+            group.send_text(world.stream, "still here").await.unwrap();
+            assert!(began.elapsed() < Duration::from_secs(1), "{:?}", began.elapsed());
+            sleep(Duration::from_secs(7)).await;
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "K1564: the old key works")]
+fn a_replacement_fails_if_a_group_that_nobody_lists_cannot_hear_the_home() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let (laptop, stolen) = (world.laptop().await, world.joined_by_phone().await);
+        for authority in &world.first.addresses {
+            world.home.addresses.iter().for_each(|home| world.world.cut(authority, home));
+        }
+        let next = laptop.replacement(&[]).await.unwrap().client;
+        let has_worked = next.announce_keys(&[]).await == <_>::default();
+        assert!(!has_worked || stolen.snapshot().await.is_err(), "K1564: the old key works");
+    });
+}
