@@ -195,9 +195,10 @@ function describeRule({ kind, value }: Rule): string {
 function describeSetting(setting: Setting): Words {
   switch (setting.kind) {
     case "Name":
-      return [" renamed this to ", quoted(setting.value)];
+      return setting.value ? [" renamed this to ", quoted(setting.value)] : [" changed the name"];
     case "Topic":
-      return [" set the topic: ", quoted(setting.value)];
+      // It was cleared, or its text has been purged.
+      return setting.value ? [" set the topic: ", quoted(setting.value)] : [" changed the topic"];
     case "History":
       return [setting.value === "Full" ? " opened history from here on to newcomers" : " closed history to newcomers"];
     case "RetentionS":

@@ -54,6 +54,10 @@ export class FileStore implements Store {
     } finally {
       await file.close();
     }
-    return (await rename(join(stage, own), path).catch(nullIfAbsent)) !== null;
+    const renamed = rename(join(stage, own), path).catch((cause: NodeJS.ErrnoException) => {
+      if (cause.code !== "EBUSY") throw cause;
+      throw new Error(`${path} is a mount point, and cannot be replaced; mount its directory instead`, { cause });
+    });
+    return (await renamed.catch(nullIfAbsent)) !== null;
   }
 }

@@ -41,11 +41,20 @@ use crate::failure::Kind;
 use crate::output::Output;
 pub use crate::serve::operator::fetch;
 
+/// An argument that was pasted from a file may begin with its byte-order mark.
+fn without_mark(argument: std::ffi::OsString) -> std::ffi::OsString {
+    argument
+        .to_str()
+        .and_then(|text| text.strip_prefix('\u{feff}'))
+        .map(Into::into)
+        .unwrap_or(argument)
+}
+
 /// Runs the command that the process was started with.
 pub fn main() -> ExitCode {
     process::abort_on_panic();
     guildhall_net::raise_open_file_limit();
-    let arguments = Arguments::parse();
+    let arguments = Arguments::parse_from(std::env::args_os().map(without_mark));
     let output = Output::new(arguments.json);
     let runtime = process::cores().and_then(|cores| match arguments.uses_all_cores() {
         true => process::runtime(cores),

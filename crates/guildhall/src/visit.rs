@@ -131,14 +131,14 @@ impl Visit {
         }
         let (mut search, wide) = (Search::new("user", wanted), self.group.id().stream());
         self.search_map(&mut search, wide, MapName::Roster).await?;
-        let offer = |_, entry: &Entry| {
+        let offer = |entry: &Entry| {
             let mut profile = Profile::default();
             profile.take_on(&entry.content);
             if !entry.content.is_by_authority() {
                 search.offer(entry.author, &profile.name);
             }
         };
-        self.group.scan(wide, 0, offer).await?;
+        self.group.scan_changes(wide, offer).await?;
         found(search, "history GROUP")
     }
 

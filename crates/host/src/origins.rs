@@ -1,7 +1,7 @@
 //! The quotas of an address: its connections, and its registrations. Each process counts its own.
 
 use std::collections::HashMap;
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::sync::Arc;
 
 use guildhall_flow::Tallies;
@@ -73,7 +73,7 @@ impl Origins {
 
     /// `None` for a proxy.
     pub fn of(&self, address: IpAddr) -> Option<Origin> {
-        let address = address.to_canonical();
+        let address = untranslated(address.to_canonical());
         let counted = match address {
             IpAddr::V4(_) => address,
             IpAddr::V6(it) => {
@@ -85,7 +85,22 @@ impl Origins {
     }
 }
 
+/// A translator puts all of IPv4 under `64:ff9b::/96` (RFC 6052).
+fn untranslated(address: IpAddr) -> IpAddr {
+    match address {
+        IpAddr::V6(it) if it.segments().starts_with(&[0x64, 0xff9b, 0, 0, 0, 0]) => {
+            Ipv4Addr::from_bits(it.to_bits() as u32).into()
+        }
+        _ => address,
+    }
+}
+
 impl Origin {
+    /// The address, or the prefix.
+    pub fn address(&self) -> IpAddr {
+        self.1
+    }
+
     /// Counts a connection, or fails with the quota.
     pub fn connect(&self) -> Result<Connected, u32> {
         let Books { quotas, connections, .. } = &mut *self.0.0.lock();
@@ -136,5 +151,7 @@ fn a_household_counts_as_one_and_a_proxy_not_at_all() {
         !are_one("2001:db8::1", "2001:db8:0:100::1")
             && !are_one("::ffff:203.0.113.1", "::ffff:203.0.113.2")
     );
+    assert!(are_one("203.0.113.1", "64:ff9b::203.0.113.1"));
+    assert!(!are_one("64:ff9b::203.0.113.1", "64:ff9b::203.0.113.2"));
     assert!(["::ffff:127.0.0.1", "::1", "10.1.2.3", "fd00::1"].iter().all(|it| of(it).is_none()));
 }

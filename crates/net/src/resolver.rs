@@ -100,7 +100,7 @@ impl Resolver {
             let (mut found, mut names) = (lookup(&owned), shared.lock());
             names.under_way.remove(&owned);
             if let Ok(found) = &mut found {
-                found.truncate(CANDIDATES_MAX);
+                *found = candidates(found);
                 let remembered = &mut names.remembered;
                 if is_replica
                     || remembered.len() < REMEMBERED_MAX
@@ -120,4 +120,21 @@ impl Resolver {
         names.under_way.insert(name.into(), under_way.clone());
         Ok(under_way)
     }
+}
+
+/// The addresses to try, with the two families in turn, so that many of one crowd out none of the other (RFC 8305).
+fn candidates(found: &[SocketAddr]) -> Vec<SocketAddr> {
+    let is_first_family = |it: &SocketAddr| it.is_ipv6() == found[0].is_ipv6();
+    let (first, other): (Vec<_>, Vec<_>) = found.iter().copied().partition(is_first_family);
+    let turn = |at| first.get(at).into_iter().chain(other.get(at)).copied();
+    (0..CANDIDATES_MAX).flat_map(turn).take(CANDIDATES_MAX).collect()
+}
+
+#[test]
+fn many_addresses_of_one_family_crowd_out_none_of_the_other() {
+    let v6 = (1..=9).map(|last| format!("[2001:db8::{last}]:1"));
+    let found = Vec::from_iter(v6.chain(["192.0.2.1:1".into()]).map(|it| it.parse().unwrap()));
+    let tried = candidates(&found);
+    assert_eq!((tried.len(), &tried[..3]), (CANDIDATES_MAX, &[found[0], found[9], found[1]][..]));
+    assert_eq!(candidates(&[]), []);
 }

@@ -30,6 +30,9 @@ const KEPT_PER_SERVER_MAX: usize = 3 * 3 * 2 * CONNECTIONS_MAX;
 /// A listener says at most this often that it refuses connections.
 const WARN_PAUSE: Duration = Duration::from_secs(60);
 
+/// Dead connections are looked for at most this often, since that goes through all.
+const LOOK_PAUSE: Duration = Duration::from_secs(1);
+
 /// The open connections. Listeners that are given clones of it share one limit, one window for
 /// pages, and each address's quotas.
 #[derive(Clone, Debug, Default)]
@@ -44,6 +47,8 @@ struct Table {
     in_line: BTreeMap<u64, u64>,
     unproven: BTreeMap<u64, u64>,
     kept: HashMap<ServerKey, usize>,
+    /// The addresses that have met their quota since their connections were last looked at, and when that was.
+    crowded: (std::collections::HashSet<IpAddr>, Option<Instant>),
     /// Numbers both seats and uses.
     clock: u64,
 }
@@ -89,6 +94,25 @@ impl Table {
         self.clock += 1;
         (holder.standing, holder.used) = (change(holder.standing), self.clock);
         self.insert(seat, holder);
+    }
+
+    /// Closes those connections of crowded addresses that no longer answer, as when a router has forgotten
+    /// them. Their users call again only after missing a frame, so the kernel has seen that already.
+    fn close_dead_of(&mut self, crowded: IpAddr) {
+        self.crowded.0.insert(crowded);
+        if self.crowded.1.is_some_and(|looked| looked.elapsed() < LOOK_PAUSE) {
+            return;
+        }
+        let (addresses, _) =
+            std::mem::replace(&mut self.crowded, (<_>::default(), Some(Instant::now())));
+        let is_dead = |holder: &Holder| {
+            holder.origin.as_ref().is_some_and(|it| addresses.contains(&it.address()))
+                && holder.socket.is_some_and(|socket| socket.seems_dead())
+        };
+        let dead = Vec::from_iter(self.seats.iter().filter(|it| is_dead(it.1)).map(|it| *it.0));
+        dead.into_iter()
+            .filter_map(|seat| self.remove(seat))
+            .for_each(|it| it.close.send_replace(()));
     }
 
     fn insert(&mut self, seat: u64, holder: Holder) {
@@ -181,7 +205,13 @@ impl Seat {
 
     /// Whether its address may have one more of the connections that are never closed to make room.
     pub fn fit_address(&self, refusals: &Refusals) -> bool {
-        match self.origin().map(|origin| origin.connect()).transpose() {
+        let connect = |origin: Origin| {
+            origin.connect().or_else(|_| {
+                self.table().close_dead_of(origin.address());
+                origin.connect()
+            })
+        };
+        match self.origin().map(connect).transpose() {
             Ok(counted) => {
                 _ = self.table().seats.entry(self.1).and_modify(|it| it.counted = counted)
             }

@@ -72,6 +72,11 @@ mod linux {
             self.info().is_some_and(|info| info.tcpi_total_retrans > 0)
         }
 
+        /// Whether the peer has for seconds acknowledged nothing that was sent again and again.
+        pub fn seems_dead(&self) -> bool {
+            self.info().is_some_and(|it| it.tcpi_retransmits >= 4 && it.tcpi_last_ack_recv >= 5000)
+        }
+
         pub fn round_trip(&self) -> Option<RoundTrip> {
             let (info, micros) = (self.info()?, |it: u32| Duration::from_micros(it.into()));
             let smoothed = micros(info.tcpi_rtt);
@@ -133,6 +138,10 @@ mod elsewhere {
         }
 
         pub fn has_resent(&self) -> bool {
+            false
+        }
+
+        pub fn seems_dead(&self) -> bool {
             false
         }
 

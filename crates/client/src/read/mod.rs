@@ -4,6 +4,7 @@ pub mod admissions;
 mod anchors;
 pub mod audit;
 mod blame;
+mod changes;
 pub mod disputes;
 pub mod history;
 pub mod listing;

@@ -246,3 +246,27 @@ fn a_roster_whose_reader_left_and_came_back_meanwhile_blames_nobody() {
         assert_eq!(roster.err(), Some(Refusal::NoAccess.into()));
     });
 }
+
+#[test]
+fn a_scan_of_changes_shows_each_one_among_any_number_of_messages() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let mut names = Vec::new();
+        for messages in [0, 1, 700, 0, 0, 15, 17, 300] {
+            if messages > 0 {
+                world.post(messages).await;
+            }
+            names.push(format!("name {}", names.len()));
+            world.owner.set_name(&names[names.len() - 1]).await.unwrap();
+        }
+        world.post(100).await;
+        let mut shown = std::collections::BTreeSet::new();
+        let note = |entry: &guildhall_protocol::Entry| {
+            if let guildhall_protocol::Content::SetName(name) = &entry.content {
+                shown.insert(name.clone());
+            }
+        };
+        world.owner.scan_changes(world.stream, note).await.unwrap();
+        assert_eq!(Vec::from_iter(shown), names);
+    });
+}

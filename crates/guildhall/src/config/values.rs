@@ -46,7 +46,7 @@ impl FromStr for Address {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let text = text.to_ascii_lowercase();
+        let text = text.trim().to_ascii_lowercase();
         let hint = Hint { server: PublicKey::ZERO, addresses: vec![text.clone()] };
         let is_name = |host: &str| {
             !host.is_empty()
