@@ -111,14 +111,14 @@ pub(crate) fn id_of(scalar: &Scalar) -> PublicKey {
 /// Ed25519 by a bare scalar. It tries nonces until the challenge is even, which cancels the point of
 /// order 2, so verifiers that do not multiply by the cofactor accept it too.
 pub(crate) fn sign(scalar: &Scalar, id: PublicKey, message: &[u8]) -> Signature {
-    let wide = |parts: [&[u8]; 3]| {
+    let wide = |parts: &[&[u8]]| {
         let digest = parts.iter().fold(Sha512::new(), |it, part| it.chain_update(part)).finalize();
         Scalar::from_bytes_mod_order_wide(&digest.into())
     };
     let attempt = |count: u32| {
-        let nonce = wide([scalar.as_bytes(), &count.to_le_bytes(), message]);
+        let nonce = wide(&[scalar.as_bytes(), &id.0, &count.to_le_bytes(), message]);
         let commitment = EdwardsPoint::mul_base(&nonce).compress().0;
-        let challenge = wide([&commitment, &id.0, message]);
+        let challenge = wide(&[&commitment, &id.0, message]);
         let halves = [commitment, (nonce + challenge * scalar).to_bytes()];
         let signature = Signature(std::array::from_fn(|at| halves[at / 32][at % 32]));
         challenge.as_bytes()[0].is_multiple_of(2).then_some(signature)
