@@ -159,7 +159,7 @@ test("a replaced key neither reads in a group that nobody lists, nor joins one",
   assert.deepEqual([groups, await client.announceKeys([])], [[], { home: null, groups: new Map() }]);
   await assert.rejects(group.snapshot(), wrongKey);
   const link = await cluster.found("Next");
-  await assert.rejects(phone.join(link), /has been replaced/);
+  await assert.rejects(phone.join(link), /your key is replaced/);
   await assert.rejects(new Client({ key, transport }).join(link), { failure: "UnprovenHome" });
   await assert.rejects(new Client({ key: key.first, transport }).join(link), /must come with its proof/);
 });

@@ -156,7 +156,10 @@ export class GroupReader {
     const channels = [...this.channels].sort().map((channel) => [channel, tail ?? "Full"] as const);
     const own = () => [...new Set([...this.heads.keys(), ...expected])].filter((stream) => !isChannel(stream));
     const wants = () => [...own(), ...channels.map(([id]) => id)].map((stream) => this.want(stream, windowOf(stream)));
-    return this.snapshot(() => ({ kind: "Open", joins, wants: wants(), tail, home: null, proof: null, channels }), terms);
+    return this.snapshot(
+      () => ({ kind: "Open", joins, wants: wants(), tail, home: null, proof: null, channels }),
+      terms,
+    );
   }
 
   /**

@@ -36,6 +36,8 @@ impl LocalTenure {
         let _allowed = replica.book_caused((&cut.group, cut.time), caused, None)?;
         let _booking = replica.space.book(Floor::Additions, COMMAND_BYTES).await?;
         drop(cut);
+        let next = residence.home.iter().filter(|it| it.within_limits());
+        next.for_each(|hint| self.authority.follow_keys(hint));
         let step = HomeStep::Rehome { user, recovery, residence, salt: self.shard().state.salt() };
         match self.shard().propose(&Command::Homes { tenure: self.id, step }).await? {
             Outcome::Done => Ok(()),

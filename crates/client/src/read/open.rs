@@ -306,7 +306,8 @@ impl Question for Opener {
         let wants = wants.into_values().collect();
         let home = group.client().home_to_bring(&self.joins, via);
         let proof = group.client().proof_to_bring(group.id(), &self.joins)?;
-        let open = Open { joins: self.joins.clone(), wants, tail: self.tail, home, channels, proof };
+        let open =
+            Open { joins: self.joins.clone(), wants, tail: self.tail, home, channels, proof };
         let (request, ask) = self.asker.sign_with(
             group,
             tenure,

@@ -25,9 +25,17 @@ fn stored(home: &Hint) -> Keyring {
     decode(&encode(&eve().at_home(Some(home)).unwrap())).unwrap()
 }
 
+/// A server's unsigned no to a write leaves its outcome unknown.
+fn cause(error: Option<Error>) -> Option<Error> {
+    match error? {
+        Error::OutcomeUnknown { cause, .. } => Some(*cause),
+        error => Some(error),
+    }
+}
+
 fn is_replaced(error: Option<Error>) -> bool {
     matches!(
-        error,
+        cause(error),
         Some(
             Error::Refused(Refusal::WrongKey(1..))
                 | Error::Blocked { block: Block { what: Blocked::Key, .. }, .. }
@@ -142,8 +150,9 @@ fn a_stolen_key_can_neither_hide_its_home_nor_pass_for_an_earlier_users() {
         );
 
         let bare = homeless.with_keys(keys.first().clone().into());
-        let is_declined =
-            |error| matches!(error, Some(Error::Declined { problem: Problem::BadRequest(_), .. }));
+        let is_declined = |error| {
+            matches!(cause(error), Some(Error::Declined { problem: Problem::BadRequest(_), .. }))
+        };
         assert!(is_declined(bare.join(&link, &no_tail()).await.err()));
         assert!(is_declined(bare.found(&world.third, "Own", Policy::Full).await.err()));
         let cleared = bare.invited(&world.link).write(world.stream, Content::SetHome(None)).await;

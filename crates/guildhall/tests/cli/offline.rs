@@ -84,7 +84,7 @@ fn completions_name_the_commands() {
 #[test]
 fn a_list_of_replicas_is_taken_as_a_file_from_windows_has_it() {
     let (world, list) = (World::new(), "\u{feff}127.0.0.1:7400, 127.0.0.1:7401,127.0.0.1:7402 \r");
-    let mut command = world.user("ada").command("server init made --replicas");
+    let mut command = world.user("ada").command("server init made --name made --replicas");
     let done = command.arg(list).output().unwrap();
     assert!(done.status.success(), "{}", String::from_utf8_lossy(&done.stderr));
     let hint = "@127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402";

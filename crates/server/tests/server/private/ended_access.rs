@@ -127,7 +127,10 @@ fn a_backfill_that_overtakes_the_word_of_a_block_is_not_shared_with_the_blocked(
 fn a_new_key_does_not_end_the_grant_that_was_made_for_it() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
-        let (home, keys) = (scene.home("home").await, Keyring::generate([1; 16]));
+        let (home, keys) = (
+            scene.home("home").await,
+            Keyring::from(key_of("eve")).with_recovery([1; 16]).unwrap(),
+        );
         let user = scene.settle_at(keys.first(), &home).await;
         let mut session = scene.join(&user).await;
         let _second = scene.hand_off("second").await;
