@@ -47,6 +47,7 @@ The key that names a home is not the recovery key, because a user may save the p
 
 - That a thief would send the home's true addresses. The proof signs them.
 - That a former home's word was enough to move a row. A user who moved back, from a home that then died, would have been moved there again. The new home must say the same.
+- That a new key could go on clearing a home that it had not named. The simulation's first seed left such a row following nobody. A bound id now keeps its home.
 - That a restored home's next number was safe. An unlisted group may hold a higher one, so after any gap the number comes from the clock.
 
 ## What no design closes

@@ -2,7 +2,7 @@
 //! device's next request also makes good what a loss has undone. So does any request of a user whose
 //! later key the server has from elsewhere, which is how a user with no home gets it to a group that no list names.
 
-use guildhall_machine::{AdminStep, Command, HomeStep, Outcome, Place, Ruling, ServerOrder};
+use guildhall_machine::{AdminStep, Command, Group, HomeStep, Outcome, Place, Ruling, ServerOrder};
 use guildhall_protocol::{
     Addressed, Ask, ByUser, Certificate, Content, Problem, PublicKey, Refusal,
 };
@@ -96,13 +96,6 @@ impl LocalTenure {
         home: Option<PublicKey>,
     ) -> Answer<()> {
         let (space, salt) = (&self.replica().space, self.shard().state.salt());
-        let step = HomeStep::Certify {
-            user,
-            certificate: certificate.clone().into(),
-            home: home.filter(|_| certificate.number > 0),
-            salt,
-        };
-        let command = Command::Homes { tenure: self.id, step };
         loop {
             let cut = self.writable().await?;
             if !cut.group.takes_certificate(user, certificate) {
@@ -116,6 +109,10 @@ impl LocalTenure {
             if booking.is_err() || cut.group.member(&user).is_some() {
                 space.admit_member(&cut.group, user, COMMAND_BYTES + caused.charge.1 as usize)?;
             }
+            let home = kept_home(&cut.group, user, home).filter(|_| certificate.number > 0);
+            let step =
+                HomeStep::Certify { user, certificate: certificate.clone().into(), home, salt };
+            let command = Command::Homes { tenure: self.id, step };
             drop(cut);
             let _turn = self.replica().memory.book_authored(caused.charge.1).await?;
             if let Outcome::Done = self.shard().propose(&command).await? {
@@ -123,4 +120,15 @@ impl LocalTenure {
             }
         }
     }
+}
+
+/// The home that `user` keeps under a new key, which has `named` one or none. A bound id's stays in any
+/// case: no thief of a device can have changed it, and the group would no longer follow it.
+pub(crate) fn kept_home(
+    group: &Group,
+    user: PublicKey,
+    named: Option<PublicKey>,
+) -> Option<PublicKey> {
+    let own = || group.member(&user)?.profile.home;
+    if user.is_bound() { own() } else { named }
 }

@@ -52,18 +52,19 @@ export async function announceKeys(parts: GroupParts, group: Announced, namesHom
   if (shown && shown.later !== null) throw new Refused("WrongKey");
   // Another home that the group names is the user's later word.
   if (!shown || (!shown.mayRead && !namesHome)) return;
-  const setHome = () =>
-    namesHome && key.credential && home && group.write(group.id, { kind: "SetHome", value: home.server });
+  // A new key leaves a bound id's home, which is a thief's if the keys were stolen while it had none.
+  const [value, isDue] = [home?.server ?? null, namesHome && key.credential && (home || key.isBound)];
+  const setHome = () => isDue && group.write(group.id, { kind: "SetHome", value });
   try {
     if (!shown.mayRead) await setHome();
     const snapshot = await group.snapshot();
     const [wide] = snapshot.streams;
-    if (wide && wide.member.profile.home !== home?.server) await setHome();
+    if (wide && wide.member.profile.home !== value) await setHome();
     group.outbox.hasten();
     await supplyKeys(parts, snapshot);
   } catch (error) {
     // The key is taken. A block or a quota holds up only the rest.
     const cause = error instanceof OutcomeUnknown ? error.cause : error;
-    if (!(cause instanceof Blocked || cause instanceof OverQuota)) throw error;
+    if (!(cause instanceof Blocked || (cause instanceof OverQuota && !key.isBound))) throw error;
   }
 }

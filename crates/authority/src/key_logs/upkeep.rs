@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::KeyLogs;
 use super::heads::Subject;
 use crate::Authority;
+use crate::certificates::kept_home;
 
 const MEMBERS_AT_ONCE: usize = 32;
 /// In the command that begins a loss. Each of the rest is committed before its user's first request.
@@ -155,7 +156,7 @@ impl Authority {
         let lost = news.map(|(user, head)| LostKey {
             user: *user,
             certificate: head.certificate.clone().into(),
-            home: head.residence.as_ref().and_then(|it| it.server()),
+            home: kept_home(copy, *user, head.residence.as_ref().and_then(|it| it.server())),
         });
         lost.take(LOST_KEYS_MAX).collect()
     }

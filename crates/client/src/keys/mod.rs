@@ -100,15 +100,17 @@ impl Group {
     }
 
     async fn resume_membership(&self, may_read: bool, names_home: bool) -> Result<(), Error> {
-        let home = self.client().profile().home;
-        let home = home.filter(|_| names_home && self.client().keyring().keys().number > 0);
+        // A new key leaves a bound id's home, which is a thief's if the keys were stolen while it had none.
+        let (home, is_bound) = (self.client().profile().home, self.client().user().is_bound());
+        let names_home =
+            names_home && self.client().keyring().keys().number > 0 && (home.is_some() || is_bound);
         let as_member = async {
-            if home.is_some() && !may_read {
+            if names_home && !may_read {
                 self.set_home().await?;
             }
             let snapshot = self.snapshot().await?;
-            let named = snapshot.streams().first().and_then(|wide| wide.member().profile.home);
-            if home.is_some() && named != home {
+            let named = snapshot.streams().first().map(|wide| wide.member().profile.home);
+            if names_home && named.is_some_and(|named| named != home) {
                 self.set_home().await?;
             }
             Ok(())
@@ -120,7 +122,8 @@ impl Group {
         });
         match cause {
             // The key is taken, although its thief may have used up the quota that the home needs.
-            None | Some(Error::OverQuota { .. }) => self.protect_ownership().await,
+            Some(Error::OverQuota { .. }) if !is_bound => self.protect_ownership().await,
+            None => self.protect_ownership().await,
             Some(Error::NotMember | Error::Blocked { .. }) => Ok(()),
             Some(_) => named,
         }

@@ -228,6 +228,30 @@ fn an_authority_that_was_down_or_has_just_got_the_group_serves_no_replaced_key()
 }
 
 #[test]
+fn a_key_that_came_around_the_home_leaves_the_group_following_it() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        world.laptop().await;
+        let group = world.joined_by_phone().await;
+        let later = world.at(&world.home, eve().replacement(0).unwrap(), true);
+        later.restore(group.state()).snapshot().await.unwrap();
+        assert_eq!(world.home_in_roster().await, Some(world.home.server));
+    });
+}
+
+#[test]
+fn a_user_with_no_home_clears_the_one_that_a_thief_has_named() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let stolen = world.joined_by_phone().await;
+        let homeless = Client::new(eve(), world.environment(), Options::default());
+        let next = homeless.replacement(&[stolen]).await.unwrap();
+        assert_eq!(next.client.announce_keys(&next.groups).await, <_>::default());
+        assert_eq!(world.home_in_roster().await, None);
+    });
+}
+
+#[test]
 fn a_silent_home_holds_its_user_up_once_and_not_for_long() {
     run(async {
         let world = Federation::new(Policy::Full).await;

@@ -67,9 +67,10 @@ pub fn group(request: &PeerRequest) -> Option<GroupId> {
             Some(order.value.group)
         }
         PeerRequest::Consent { amendment, .. } => Some(amendment.value.group),
-        PeerRequest::Runs { .. } |        PeerRequest::Addresses { .. } | PeerRequest::KeyChanges(_) | PeerRequest::KeyHead(_) => {
-            None
-        }
+        PeerRequest::Runs { .. }
+        | PeerRequest::Addresses { .. }
+        | PeerRequest::KeyChanges(_)
+        | PeerRequest::KeyHead(_) => None,
         PeerRequest::Follow { group, .. }
         | PeerRequest::HasMore { group, .. }
         | PeerRequest::Carry { group, .. }
