@@ -17,6 +17,7 @@ mod dispatch;
 mod formers;
 mod founding;
 mod handoff;
+mod key_lists;
 mod key_logs;
 mod lease_journal;
 mod lease_lines;

@@ -18,7 +18,6 @@ use tokio::time::{Sleep, sleep};
 use crate::dispatcher::Dispatcher;
 use crate::error::Error;
 use crate::join_log::JoinLog;
-use crate::keys::replacement::Replacing;
 
 /// Links that a client remembers the health of.
 const LINKS_MAX: usize = 256;
@@ -118,6 +117,16 @@ struct Shared {
     replacing: OnceLock<Replacing>,
     /// The newest card that any group has had of each server.
     cards: Mutex<BTreeMap<PublicKey, Box<Signed<Card>>>>,
+}
+
+/// What was known when a client's key was chosen.
+pub(crate) struct Replacing {
+    /// The user has said that no group is missing.
+    pub is_all_listed: bool,
+    /// Why the key may not reach every group.
+    pub doubt: Option<Error>,
+    /// The groups that did not say which key they had.
+    pub silent: Vec<(GroupId, Error)>,
 }
 
 /// The charters of foundings that did not finish, by server, name and whether history is full.

@@ -1,6 +1,5 @@
-//! One replica's copy of one home's list of changes, and the task that keeps it current.
+//! The task that keeps one replica's copy of one home's list current.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,120 +8,19 @@ use futures::future::BoxFuture;
 use guildhall_flow::{CALL_LIMIT, backoff};
 use guildhall_host::{Lane, Route};
 use guildhall_link::Link;
-use guildhall_protocol::{Hint, KeyChange, PublicKey, path_start};
+use guildhall_protocol::Hint;
 use guildhall_replica::peer::{Heard, KeyCursor, PeerFrame, PeerRequest};
-use parking_lot::Mutex;
-use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
-use super::KeyLogs;
-use super::published::{HOLD, Page};
+use super::published::Page;
 use crate::Authority;
+use crate::key_lists::{Followed, HOLD};
 
-/// Anyone can name homes. The users of those past this limit, or with a longer list, are asked about
-/// one by one.
+/// Anyone can name homes. The users of those past this limit are asked about one by one.
 const HOMES_MAX: usize = 4096;
-const CHANGES_MAX: usize = 1 << 20;
 /// The longest wait between two calls to a home that does not answer.
 const PAUSE_MAX: Duration = Duration::from_secs(60);
 const STEPS_SKIPPED: u32 = 4;
-
-#[derive(Default)]
-pub(super) struct Followed {
-    list: Mutex<List>,
-    /// Ends a pause between two calls.
-    hurry: Notify,
-}
-
-#[derive(Default)]
-struct List {
-    changes: BTreeMap<[u8; 8], KeyChange>,
-    cursor: KeyCursor,
-    /// The home has said that this is all, and has not failed since.
-    is_current: bool,
-    has_overflowed: bool,
-    /// When it last failed a call, and whether by silence.
-    failure: Option<(Instant, bool)>,
-}
-
-/// What this replica can say of a user without a call.
-#[derive(Default)]
-pub(super) struct Standing {
-    pub change: Option<KeyChange>,
-    /// Whether the home has no later word.
-    pub is_current: bool,
-}
-
-impl List {
-    fn take(&mut self, changes: &[KeyChange], is_from_start: bool, room: usize) {
-        if is_from_start {
-            (self.changes, self.cursor.digest, self.has_overflowed) = (BTreeMap::new(), 0, false);
-        }
-        self.is_current &= !is_from_start;
-        self.has_overflowed |= changes.len() > room;
-        for change in changes.iter().take(room) {
-            let old = self.changes.insert(change.user, *change).map_or(0, |it| it.digest());
-            self.cursor.digest = self.cursor.digest.wrapping_sub(old).wrapping_add(change.digest());
-        }
-    }
-}
-
-impl KeyLogs {
-    fn lists_of(&self, home: PublicKey) -> Vec<Arc<Followed>> {
-        let followed = self.followed.read();
-        let from = followed.range(Hint { server: home, addresses: Vec::new() }..);
-        from.take_while(|(hint, _)| hint.server == home).map(|(_, it)| it.clone()).collect()
-    }
-
-    pub(super) fn standing(&self, home: PublicKey, user: &PublicKey) -> Standing {
-        let (user, mut standing) = (path_start(user), Standing::default());
-        for followed in self.lists_of(home) {
-            let list = followed.list.lock();
-            standing.change = list.changes.get(&user).copied().or(standing.change);
-            if list.is_current && !list.has_overflowed {
-                return Standing { change: list.changes.get(&user).copied(), is_current: true };
-            }
-        }
-        standing
-    }
-
-    /// When the home at these addresses last failed a call, and whether by silence. It has its list try again.
-    pub(super) fn failure_at(&self, hint: &Hint) -> Option<(Instant, bool)> {
-        let followed = self.followed.read().get(hint)?.clone();
-        let failure = followed.list.lock().failure?;
-        if failure.0.elapsed() >= super::heads::RETRY_AFTER {
-            followed.hurry.notify_one();
-        }
-        Some(failure)
-    }
-
-    /// Notes how a call beside the list's own has gone.
-    pub(super) fn note_call(&self, hint: &Hint, failure: Option<(Instant, bool)>) {
-        let Some(followed) = self.followed.read().get(hint).cloned() else { return };
-        let mut list = followed.list.lock();
-        if list.is_current {
-            return;
-        }
-        list.failure = failure;
-        if failure.is_none() {
-            followed.hurry.notify_one();
-        }
-    }
-
-    fn room(&self) -> usize {
-        let held: usize =
-            self.followed.read().values().map(|it| it.list.lock().changes.len()).sum();
-        CHANGES_MAX.saturating_sub(held)
-    }
-
-    /// Has the lists of `home` that are not current try again now. Returns whether any is yet to.
-    pub(super) fn hurry(&self, home: PublicKey, since: Instant) -> bool {
-        let lists = self.lists_of(home);
-        let is_untried = |it: &&Arc<Followed>| it.list.lock().failure.is_none_or(|it| it.0 < since);
-        lists.iter().all(|it| !it.list.lock().is_current)
-            && lists.iter().filter(is_untried).map(|it| it.hurry.notify_one()).count() > 0
-    }
-}
 
 impl Authority {
     /// Follows the home at `hint` for as long as a group here has a member there.

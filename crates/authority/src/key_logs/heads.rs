@@ -10,12 +10,11 @@ use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
 use tokio::time::{Instant, timeout};
 
 use crate::Authority;
+use crate::key_lists::RETRY_AFTER;
 use crate::peers::Peer;
 
 /// How long a request waits for a home.
 pub(super) const PATIENCE: Duration = Duration::from_millis(1500);
-/// A home that has refused a call is not asked for so long. A silent one is left to its list's own calls.
-pub(super) const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// Changes of home that are followed.
 const MOVES_MAX: usize = 8;
 

@@ -1,73 +1,19 @@
-//! A home's list of the users whose key or home has changed, and how far each reader has got in it.
+//! A home's answers to the authorities that follow it.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all};
 use futures::{FutureExt, StreamExt, stream};
-use guildhall_machine::{Vaults, diff};
 use guildhall_protocol::{KeyChange, PublicKey};
 use guildhall_replica::peer::{KeyCursor, PeerFrame, ReplicaRequest, ask_replica};
 use guildhall_replica::{Answer, Load, one};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::Authority;
+use crate::key_lists::{HOLD, RETRY_AFTER, SPREAD_LIMIT};
 
-/// A reader's call stays open for this long if nothing changes.
-pub(super) const HOLD: Duration = Duration::from_secs(30);
-/// How long a change waits for its readers. Anyone can be one, so none may hold it up for good.
-const SPREAD_LIMIT: Duration = Duration::from_secs(3);
 const PAGE_CHANGES_MAX: usize = 16_384;
 const READERS_MAX: usize = 16_384;
-
-#[derive(Default)]
-pub(super) struct Published {
-    /// Names this numbering of the changes, which each process makes for itself. And when it began.
-    run: Option<(u64, Instant)>,
-    seen: Vaults,
-    changes: BTreeMap<u64, KeyChange>,
-    numbers: BTreeMap<PublicKey, u64>,
-    last: u64,
-    digest: u64,
-    /// By server and process: how far it has acted on the list, and when it said so.
-    readers: BTreeMap<(PublicKey, u64), (u64, Instant)>,
-}
-
-impl Published {
-    /// Returns whether the list has changed.
-    fn follow(&mut self, vaults: &Vaults, home: PublicKey) -> bool {
-        let (seen, before) = (std::mem::replace(&mut self.seen, vaults.clone()), self.digest);
-        for (user, old, new) in diff(seen.rows(), vaults.rows()) {
-            let [old, new] = [old, new].map(|vault| vault?.change_at(home));
-            if old == new {
-                continue;
-            }
-            if let Some(old) = self.numbers.remove(user).and_then(|it| self.changes.remove(&it)) {
-                self.digest = self.digest.wrapping_sub(old.digest());
-            }
-            if let Some(new) = new {
-                (self.last, self.digest) = (self.last + 1, self.digest.wrapping_add(new.digest()));
-                self.numbers.insert(*user, self.last);
-                self.changes.insert(self.last, new);
-            }
-        }
-        self.digest != before
-    }
-
-    /// Where a reader is in this numbering. One who has all from another process need not start again.
-    fn place_of(&self, cursor: KeyCursor) -> u64 {
-        match self.run {
-            _ if cursor.digest == self.digest => self.last,
-            Some((run, _)) if run == cursor.run => cursor.after.min(self.last),
-            _ => 0,
-        }
-    }
-
-    fn forget_readers_who_left(&mut self) {
-        self.readers.retain(|_, (_, at)| at.elapsed() < HOLD + SPREAD_LIMIT);
-    }
-}
 
 /// See [`PeerFrame::KeyChanges`].
 pub(super) struct Page {
@@ -151,7 +97,7 @@ impl Authority {
             let (mut progress, last) = (logs.progress.subscribe(), logs.published.lock().last);
             let (_, began) = logs.published.lock().run?;
             // Readers that an earlier process had are not known yet. They ask before they serve.
-            sleep_until(began + super::heads::RETRY_AFTER).await;
+            sleep_until(began + RETRY_AFTER).await;
             logs.published.lock().forget_readers_who_left();
             while logs.published.lock().readers.values().any(|(after, _)| *after < last) {
                 progress.changed().await.ok()?;

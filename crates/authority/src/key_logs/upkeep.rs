@@ -11,10 +11,10 @@ use guildhall_machine::{Group, LostKey, TenureId};
 use guildhall_protocol::{KeyChange, Member, MerkleMap, PublicKey};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::KeyLogs;
 use super::heads::Subject;
 use crate::Authority;
 use crate::certificates::kept_home;
+use crate::key_lists::KeyLogs;
 
 const MEMBERS_AT_ONCE: usize = 32;
 /// In the command that begins a loss. Each of the rest is committed before its user's first request.

@@ -8,6 +8,7 @@ use guildhall_protocol::{Gap, GroupId, Hint, KeyError, Note, Phrase};
 
 use super::poll::each;
 use super::vaults::{Addition, Held, Survey, condensed};
+use crate::client::Replacing;
 use crate::{Client, Error, Group, Options, Recovered};
 
 /// What [`Client::announce_keys`] could not do. A key is replaced everywhere only if it is empty.
@@ -18,16 +19,6 @@ pub struct Untold {
     pub home: Option<Error>,
     /// In these an earlier key may still work until they reach the home. The announcement can be repeated.
     pub groups: Vec<(GroupId, Error)>,
-}
-
-/// What was known when a client's key was chosen.
-pub(crate) struct Replacing {
-    /// The user has said that no group is missing.
-    is_all_listed: bool,
-    /// Why the key may not reach every group.
-    doubt: Option<Error>,
-    /// The groups that did not say which key they had.
-    silent: Vec<(GroupId, Error)>,
 }
 
 impl Client {
