@@ -263,11 +263,14 @@ fn old_history_takes_new_writes_and_is_handed_off(released: Released) {
         ada.ok(&format!("send {place} before"));
     }
     released.confirm_time();
+    ada.ok("channel create Guild news");
+    bob.ok("--direct send Guild/news first");
     let newer = released.world.server("newer", 3);
     assert_eq!(bob.column(&format!("--direct handoff Guild {}", newer.hint), "tenure"), [2]);
     assert_eq!(ada.column(&format!("handoff Stays {}", released.frost.hint), "tenure"), [1]);
     released.assert_as_recorded("history");
 
+    assert_eq!(ada.messages("Guild/news"), ["first"]);
     ada.ok("purge Guild 30");
     bob.ok("--direct retract Guild 31");
     ada.ok("send Guild/Staff after");
