@@ -1,18 +1,19 @@
 //! What an authority keeps in memory, beside its replica's logs.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use guildhall_flow::{Quotas, Turns};
+use guildhall_flow::{Room, Scheduler};
 use guildhall_machine::TenureId;
-use guildhall_protocol::{GroupId, Hint, PublicKey, Signed, Statement, VouchTree};
-use guildhall_replica::{Load, Replica};
+use guildhall_protocol::{GroupId, Hint, Overload, PublicKey, Signed, Statement, VouchTree};
+use guildhall_replica::Replica;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, watch};
 use tokio::time::Instant;
 
 use crate::assemblies::Assemblies;
+use crate::concurrency::{Concurrency, PLACES_MAX};
 use crate::lease_journal::Answering;
 use crate::lease_lines::Lines;
 use crate::moment::Moment;
@@ -32,7 +33,6 @@ const SILENCE_KEPT: Duration = Duration::from_secs(60);
 
 /// When it was asked for, and the answer.
 type OwnVouch = (Moment, Arc<OnceCell<Option<Arc<VouchTree>>>>);
-type Windows = HashMap<(GroupId, Load), Turns<Source>>;
 
 /// One replica, as the authority of the groups that its server governs.
 pub struct Authority {
@@ -65,7 +65,7 @@ pub struct Authority {
     /// One for each log.
     pub(crate) inquiries: Vec<Inquiry>,
     /// The same.
-    pub(crate) log_turns: Vec<Quotas<GroupId>>,
+    pub(crate) log_turns: Vec<Scheduler<GroupId>>,
 }
 
 impl Authority {
@@ -78,7 +78,7 @@ impl Authority {
             log_turns: replica
                 .shards
                 .iter()
-                .map(|_| Quotas::new(LOG_PLACES, LOG_PLACES / 2))
+                .map(|_| Scheduler::with_quota(LOG_PLACES, LOG_PLACES / 2))
                 .collect(),
             lines: Lines::new(logs),
             answering: Answering::new(logs, replica.host.random.below(u64::MAX)).into(),
@@ -112,10 +112,35 @@ pub enum Source {
     Others,
 }
 
-#[derive(Default)]
+/// Joins, snapshots and spot checks hold a place until they are answered.
+const OPENS: Room = Room { places: PLACES_MAX, waiting_max: 1 << 15, waiting_per_key_max: 1 << 14 };
+/// Entries hold one each only while their signatures are checked. If they kept it until they were
+/// committed, a circle's writers would hold up those who must not know of it.
+const CHECKS: Room = Room { places: 2048, ..OPENS };
+
+/// Of all groups at once. One may have a quarter.
+const DISK_READS: usize = 64;
+
+/// Groups share no places for opens and checks, since one that is frozen or held would keep them.
 pub struct Queues {
-    /// Those in use, and at most as many more.
-    pub windows: Mutex<(Windows, usize)>,
+    pub opens: Scheduler<GroupId, Source>,
+    pub concurrency: Mutex<Concurrency>,
+    pub checks: Scheduler<GroupId, Source>,
+    /// Screens that are being read from the disk.
+    pub disk: Scheduler<GroupId>,
+    /// The last that was signed.
+    pub word: Mutex<Option<(GroupId, Overload)>>,
+    /// When a direct caller who had to wait was last answered, and how often a place then came free.
+    pub late: Mutex<Option<(Instant, Duration)>>,
+}
+
+impl Default for Queues {
+    fn default() -> Self {
+        let [opens, checks] = [OPENS, CHECKS].map(|room| Scheduler::new(usize::MAX, room));
+        let disk = Scheduler::with_quota(DISK_READS, DISK_READS / 4);
+        let (concurrency, word, late) = Default::default();
+        Self { opens, concurrency, checks, disk, word, late }
+    }
 }
 
 /// How far this replica has got with asking whether one log's groups have gone on elsewhere.

@@ -9,7 +9,7 @@ use guildhall_protocol::{
     decode_weighed,
 };
 use guildhall_replica::peer::{Fragment, PeerFrame, PeerRequest, ReplicaRequest};
-use guildhall_replica::{Answer, Reply, Shard, backup, bad_request, one, upkeep};
+use guildhall_replica::{Answer, Reply, Shard, after_word, backup, bad_request, one, upkeep};
 use guildhall_tail::NextHub;
 use guildhall_trunk::{Held, Passed};
 
@@ -293,7 +293,7 @@ impl LocalTenure {
         home: Option<PublicKey>,
         held: Option<Held>,
     ) -> Answer {
-        let local = self.clone();
+        let (local, turn) = (self.clone(), self.turn_to_answer(&ask, home).await?);
         let answer = match ask.value.operation {
             Operation::Open(_) => self.open(ask, home, held).await,
             Operation::Heads | Operation::Check { .. } | Operation::Homes => {
@@ -303,8 +303,12 @@ impl LocalTenure {
             _ => self.replica().clone().host.threads.history(self.read(ask, home, held)).await,
         };
         // A refusal is believed no sooner than any other answer.
-        answer.map_err(|Reply(it)| {
+        let answer = answer.map_err(|Reply(it)| {
             Reply(if Frame::is_verdicts(&it) { local.stapled(it) } else { it })
-        })
+        });
+        match turn.and_then(|turn| local.end_turn(turn)) {
+            None => answer,
+            word => Ok(after_word(word, answer.unwrap_or_else(|Reply(it)| one(it)))),
+        }
     }
 }

@@ -11,6 +11,7 @@ mod blocks;
 mod cards;
 mod certificates;
 mod comparing;
+mod concurrency;
 mod cosignatures;
 mod debts;
 mod dispatch;

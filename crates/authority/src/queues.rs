@@ -2,26 +2,28 @@
 //!
 //! The order depends on the request and the group-wide stream alone, never on a circle.
 
-use guildhall_flow::{CALL_LIMIT, Flow, Quota, Room, Turn, Turns};
-use guildhall_machine::Write;
-use guildhall_protocol::{Addressed, Ask, GroupId, Problem, PublicKey, Signed};
+use std::sync::Arc;
+use std::time::Duration;
+
+use guildhall_flow::{CALL_LIMIT, Flow, Place, Scheduler};
+use guildhall_machine::{TenureId, Write};
+use guildhall_protocol::{
+    Addressed, Ask, GroupId, Operation, Overload, Problem, PublicKey, Signed,
+};
 use guildhall_replica::{Answer, Load, content_bytes};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
-use crate::authority::{Queues, Source};
-use crate::{Cut, LocalTenure};
+use crate::authority::Source;
+use crate::concurrency::{Answered, COST};
+use crate::{Authority, Cut, LocalTenure};
 
-/// Joins, snapshots and spot checks hold a place until they are answered.
-const OPENS: Room =
-    Room { keys_in_order_max: usize::MAX, ..Room::for_crowds(512, 1 << 15, 1 << 14) };
-/// Entries hold one each only while their signatures are checked. If they kept it until they were
-/// committed, a circle's writers would hold up those who must not know of it.
-const CHECKS: Room = Room { places: 2048, in_order_max: 2048, ..OPENS };
+/// A longer wait for a turn is an overload. Homes keep the queue at about this length.
+const WAIT_MAX: Duration = Duration::from_millis(200);
 
 /// About what an entry takes in the log beside its content.
 const ENTRY_BYTES: usize = 200;
 
-/// Each share's number and weight. What one leaves unused goes to the others.
+/// Each class's number and weight. What one leaves unused goes to the others.
 const MEMBERS_BY_HOME: (u8, u32) = (0, 4);
 const JOINS_BY_HOME: (u8, u32) = (1, 4);
 const DIRECT: (u8, u32) = (2, 3);
@@ -31,24 +33,44 @@ const STRANGERS: (u8, u32) = (3, 1);
 /// most about so many requests of the others.
 const WEIGHT_FLOOR_DIVISOR: u64 = 256;
 
-impl Queues {
-    fn window(&self, key: (GroupId, Load), room: Room) -> Turns<Source> {
-        let (windows, tidy_at) = &mut *self.windows.lock();
-        if windows.len() > *tidy_at {
-            windows.retain(|_, window| !window.is_unused());
-            *tidy_at = 2 * windows.len() + 16;
-        }
-        windows.entry(key).or_insert_with(|| Turns::with_room(room)).clone()
+/// An ask's place, from when it got that.
+pub(crate) struct AskTurn {
+    place: Place<GroupId, Source>,
+    began: Instant,
+    has_waited: bool,
+    is_direct: bool,
+    is_join: bool,
+    is_among_few: bool,
+    authority: Arc<Authority>,
+}
+
+impl Drop for AskTurn {
+    fn drop(&mut self) {
+        self.authority.queues.concurrency.lock().end();
+    }
+}
+
+impl Authority {
+    /// While direct callers wait for their turns, one more is let in for every two places that come free.
+    /// The others wait before the handshake, where they cost nothing.
+    pub fn handshake_gap(&self) -> Duration {
+        let late = self.queues.late.lock().filter(|(at, _)| at.elapsed() < WAIT_MAX);
+        late.map_or(Duration::ZERO, |(_, period)| 2 * period)
     }
 }
 
 impl LocalTenure {
-    /// Waits until `ask`, which carries `joins`, may be worked on. `home` passed it on.
-    pub(crate) async fn turn_to_open(
+    /// Waits until `ask` may be worked on. `home` passed it on. Reads and orders take no turn here.
+    pub(crate) async fn turn_to_answer(
         &self,
-        (ask, joins): (&Signed<Ask>, &[Addressed]),
+        ask: &Signed<Ask>,
         home: Option<PublicKey>,
-    ) -> Answer<Turn<Source>> {
+    ) -> Answer<Option<AskTurn>> {
+        let joins = match &ask.value.operation {
+            Operation::Open(open) => &open.joins[..],
+            Operation::Heads | Operation::Check { .. } | Operation::Homes => &[],
+            _ => return Ok(None),
+        };
         let user = ask.value.user;
         let flow = |cut: &Cut| {
             // Only links and members show a live invite's key.
@@ -65,7 +87,37 @@ impl LocalTenure {
                 None => unweighted(STRANGERS, Source::Others),
             }
         };
-        self.turn((Load::Opens, OPENS), flow, 1).await
+        let (place, waited) =
+            self.turn((Load::Opens, &self.authority.queues.opens), flow, COST as u32).await?;
+        Ok(Some(AskTurn {
+            place,
+            began: Instant::now(),
+            has_waited: waited > WAIT_MAX,
+            is_direct: home.is_none(),
+            is_join: !joins.is_empty(),
+            is_among_few: self.authority.queues.concurrency.lock().begin(),
+            authority: self.authority.clone(),
+        }))
+    }
+
+    /// Returns this tenure's word that it is overloaded, if a home's ask had to wait.
+    pub(crate) fn end_turn(&self, turn: AskTurn) -> Option<Overload> {
+        let (AskTurn { is_join, is_among_few, .. }, queues) = (&turn, &self.authority.queues);
+        let (took, lag) = (turn.began.elapsed(), self.replica().signatures.lag());
+        let open = Answered { is_join: *is_join, was_among_few: *is_among_few, took, lag };
+        turn.place.own.note_stay(took);
+        turn.place.own.resize(|places, taken| {
+            if turn.has_waited && turn.is_direct {
+                let period = took.min(CALL_LIMIT) / (places / COST) as u32;
+                *queues.late.lock() = Some((Instant::now(), period));
+            }
+            queues.concurrency.lock().places(open, places, taken)
+        });
+        let cut = (turn.has_waited && !turn.is_direct).then(|| self.glance())??;
+        let (TenureId { group, number }, last) = (self.id, &mut *queues.word.lock());
+        last.take_if(|(of, word)| (*of, word.tenure, word.time) != (group, number, cut.time));
+        let sign = || Overload::sign(&cut.group.tenure.key, (group, number), cut.time);
+        Some(last.get_or_insert_with(|| (group, sign())).1)
     }
 
     /// Waits until the signatures of `entries` may be checked.
@@ -73,16 +125,17 @@ impl LocalTenure {
         &self,
         entries: &[Addressed],
         home: Option<PublicKey>,
-    ) -> Answer<Turn<Source>> {
+    ) -> Answer<Place<GroupId, Source>> {
         let flow = |cut: &Cut| match (home, entries.first()) {
             (Some(home), Some(first)) => flow_of_home(cut, home, cut.is_invited(first)),
             _ => unweighted(DIRECT, Source::Others),
         };
-        self.turn((Load::Checks, CHECKS), flow, entries.len().max(1) as u32).await
+        let cost = entries.len().max(1) as u32;
+        Ok(self.turn((Load::Checks, &self.authority.queues.checks), flow, cost).await?.0)
     }
 
     /// Waits until `writes` may enter the log, where all else waits behind them. Groups take turns.
-    pub(crate) async fn turn_at_log(&self, writes: &[Write]) -> Answer<Quota<GroupId>> {
+    pub(crate) async fn turn_at_log(&self, writes: &[Write]) -> Answer<Place<GroupId>> {
         let bytes =
             writes.iter().map(|it| ENTRY_BYTES + content_bytes(&it.addressed.entry.content));
         let bytes = bytes.sum::<usize>();
@@ -91,17 +144,17 @@ impl LocalTenure {
         Ok(Box::pin(timeout(CALL_LIMIT, turn)).await.or(Err(Problem::Unavailable))?)
     }
 
+    /// Also returns how long it waited.
     async fn turn(
         &self,
-        (load, room): (Load, Room),
+        (load, scheduler): (Load, &Scheduler<GroupId, Source>),
         flow: impl FnOnce(&Cut) -> Flow<Source>,
         cost: u32,
-    ) -> Answer<Turn<Source>> {
+    ) -> Answer<(Place<GroupId, Source>, Duration)> {
         // A waiter keeps no cut, which would hold on to all that has changed since.
-        let cut = self.recent().await?;
-        let window = self.authority.queues.window((self.id.group, load), room);
-        let turn = window.take_in(move || flow(&cut), cost).await;
-        turn.ok_or_else(|| self.replica().admission.refuse(load))
+        let (cut, came) = (self.recent().await?, Instant::now());
+        let place = scheduler.take_in(Flow::of(self.id.group), move || flow(&cut), cost).await;
+        Ok((place.ok_or_else(|| self.replica().admission.refuse(load))?, came.elapsed()))
     }
 }
 
@@ -111,12 +164,12 @@ fn flow_of_home(cut: &Cut, home: PublicKey, is_invited: bool) -> Flow<Source> {
     let weight = u32::try_from(members + all / WEIGHT_FLOOR_DIVISOR).unwrap_or(u32::MAX);
     match (members, is_invited) {
         (0, false) => unweighted(STRANGERS, Source::Others),
-        (0, true) => Flow { share: JOINS_BY_HOME, key: Source::Joiners, weight },
-        (_, true) => Flow { share: JOINS_BY_HOME, key: Source::Home(home), weight },
-        (_, false) => Flow { share: MEMBERS_BY_HOME, key: Source::Home(home), weight },
+        (0, true) => Flow { class: JOINS_BY_HOME, key: Source::Joiners, weight },
+        (_, true) => Flow { class: JOINS_BY_HOME, key: Source::Home(home), weight },
+        (_, false) => Flow { class: MEMBERS_BY_HOME, key: Source::Home(home), weight },
     }
 }
 
-fn unweighted(share: (u8, u32), key: Source) -> Flow<Source> {
-    Flow { share, key, weight: 1 }
+fn unweighted(class: (u8, u32), key: Source) -> Flow<Source> {
+    Flow { class, key, weight: 1 }
 }

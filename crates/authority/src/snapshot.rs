@@ -19,22 +19,12 @@ use guildhall_tail::Tail;
 use guildhall_trunk::{Down, Held, HeldStream, Thin};
 
 use crate::LocalTenure;
-use crate::access::{Cut, Grant};
+use crate::access::Grant;
 
 /// A snapshot's page of a gap stops short at this size. Snapshots take the live lane, where later
 /// answers wait behind them, so the rest is left to reads, which take another. A first screen is not
 /// cut so short, since its reader waits for all of it.
 const GAP_BYTES: usize = 64 << 10;
-/// About the most that a stream's settings and proofs add to a snapshot.
-const STREAM_STATE_BYTES: usize = 16 << 10;
-
-/// Whether the snapshot after so many `joins` could be large even with short pages. It looks at none
-/// of the streams that they name, which may be hidden from the user.
-fn may_be_large(cut: &Cut, (ask, relay): (&Ask, Option<PublicKey>), joins: usize) -> bool {
-    let circles = cut.check_asker(ask, relay).map_or(0, |()| cut.group.circles_of(&ask.user).len());
-    (1 + circles + ask.operation.channels().len() + joins) * STREAM_STATE_BYTES + PAGE_PART_BYTES
-        >= SNAPSHOT_PART_BYTES
-}
 
 fn parts(
     grants: &[Grant],
@@ -85,7 +75,7 @@ impl LocalTenure {
         };
         (self.proof, self.relay) = (open.proof.clone().map(Into::into), relay);
         let (user, admission) = (ask.value.user, &self.replica().admission);
-        let _turn = self.turn_to_open((&ask, &open.joins), relay).await?;
+
         let _ticket = admission.admit(vec![Load::Replica])?;
         let claims = ask.claims();
         let claim = claims[0];
@@ -98,14 +88,6 @@ impl LocalTenure {
             admission.check(&[Load::Tails(user)])?;
         }
         let (group, reader) = (self.id.group, Reader { user, relay });
-        let is_full = || !admission.full(&Load::of_snapshots(group, reader)).is_empty();
-        if !open.joins.is_empty()
-            && is_full()
-            && may_be_large(&recent, (&ask.value, relay), open.joins.len())
-        {
-            admission.check_join(group, reader)?;
-        }
-
         let (cut, written) = self.commit(recent, joins).await?;
         self.check_reader(&cut, &ask.value)?;
         cut.check_asker(&ask.value, relay).map_err(|refusal| cut.refuse(claim.digest, refusal))?;
@@ -128,10 +110,9 @@ impl LocalTenure {
         let returns = Vec::from_iter(grants.iter().filter_map(Grant::earlier_stay));
         let returns = (!returns.is_empty()).then_some(Verdict::Returns(returns));
         let wants = open.wants.iter().map(|want| (want.stream, *want)).collect();
-        // While others' unsent snapshots fill the room, this one stays small, and reads bring the rest
-        // of its screens. A joiner's does whoever has filled it, even while it was being read.
-        let is_crowded =
-            || (has_joined || admission.in_flight(Load::ReaderSnapshots(reader)) == 0) && is_full();
+        // Reads bring the rest of short screens. The room may fill while a joiner's is being read.
+        let wants_short = held.as_ref().is_some_and(|held| held.wants_short);
+        let is_crowded = || wants_short || admission.is_crowded(group, reader, has_joined);
         let (grants, wants) = (Arc::new(grants), Arc::new(wants));
         let mut is_short = is_crowded();
         let streams = loop {
@@ -141,7 +122,9 @@ impl LocalTenure {
             let streams = self
                 .shard()
                 .state
-                .read(move |archive, reach| parts(&grants, (&wants, page_bytes), archive, reach))
+                .read_in_turn(self.authority.queues.disk.take(group, 1), move |archive, reach| {
+                    parts(&grants, (&wants, page_bytes), archive, reach)
+                })
                 .await?;
             if is_short || !has_joined || !is_crowded() {
                 break streams;
@@ -159,12 +142,12 @@ impl LocalTenure {
         if let Some((home, held)) = relay.zip(held.as_mut()) {
             trunks.add_sent(home, tenure, held);
         }
+        let joined = has_joined.then(|| statement.clone());
         let frame = frame(statement, (streams, &settings), held.as_ref(), &Blanks::new());
         let frame = self.stapled_unless(frame, held.as_ref().and_then(|held| held.staples));
-        let snapshot = one(match has_joined {
-            true => admission.hold_joiners_snapshot(group, reader, frame)?,
-            false => admission.hold_snapshot(group, reader, frame)?,
-        });
+        // `Busy` would tell a joiner that nothing was done.
+        let refuse = |busy| joined.map_or(busy, |it| Frame::Verdicts(it).into());
+        let snapshot = one(admission.hold_snapshot(group, reader, frame).map_err(refuse)?);
         metrics::counter!("guildhall_snapshots_total").increment(1);
         if let Some(trunk) = relay.zip(held.and_then(|held| held.trunk))
             && open.tail.is_some()
@@ -185,7 +168,6 @@ impl LocalTenure {
 
     /// One small statement: the heads of the user's streams for a spot check, or a link's homes.
     pub async fn summary(self, ask: Signed<Ask>, relay: Option<PublicKey>) -> Answer {
-        let _turn = self.turn_to_open((&ask, &[]), relay).await?;
         let _ticket = self.replica().admission.admit(vec![Load::Replica])?;
         let (user, cut) = (ask.value.user, self.current().await?);
         let claims = ask.claims();

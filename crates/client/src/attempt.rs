@@ -169,6 +169,15 @@ impl<'a> Attempt<'a> {
         }
     }
 
+    /// Nothing excuses a spot check, which is how a home that holds commits back is found out.
+    fn is_excused_by(&self, word: guildhall_protocol::Overload) -> bool {
+        let (group, routing) = (self.group, self.signs.lock().routing);
+        let authors = &*group.client().options().authors;
+        let holds = |chain| Verifier { chain, authors }.is_overloaded(word, group.guess_time());
+        routing.is_some_and(|it| !matches!(it, Routing::Check { .. }))
+            && group.chain().as_deref().is_some_and(holds)
+    }
+
     fn tell(&self, news: News) {
         let Some(request) = self.request else { return };
         self.group.tell_router(Event::Call { request, way: self.way, news });
@@ -219,7 +228,10 @@ impl Observer for Attempt<'_> {
                 fault = status.is_down().then_some(Fault::UpstreamDown);
                 match status {
                     Status::Check(wanted) => group.challenged(wanted, replica),
-                    Status::CutOff => self.cut_off.notify_waiters(),
+                    Status::CutOff | Status::Congested => self.cut_off.notify_waiters(),
+                    Status::Overloaded(word) if self.is_excused_by(word) => {
+                        self.tell(News::Overloaded);
+                    }
                     _ => {}
                 }
                 true
@@ -236,6 +248,12 @@ impl Observer for Attempt<'_> {
         (signs.has_spoken, signs.doubt) = (true, fault);
         group.client().dispatcher().heard_home(group.route());
         is_interim
+    }
+
+    fn in_line(&self) {
+        if self.way == Way::Direct {
+            self.tell(News::Overloaded);
+        }
     }
 
     fn silent(&self) {

@@ -79,7 +79,7 @@ impl Connection {
         let ping = group.finder().directory.request(group.id());
         self.pings = Some(spawn(ping_until_silent(self.link.clone(), self.reply.replica, ping)));
         match (self.way, status) {
-            (Way::Home, Status::CutOff) => return Err(Fault::CutOff),
+            (Way::Home, Status::CutOff | Status::Congested) => return Err(Fault::CutOff),
             (Way::Home, Status::Check(wanted)) => group.challenged(wanted, self.reply.replica),
             _ => {}
         }

@@ -394,6 +394,7 @@ impl Fault {
             Self::Problem(Problem::Busy { retry_after_ms }) => {
                 Failure::Busy((*retry_after_ms).into())
             }
+            Self::Call(CallError::Net(NetError::Crowded)) => Failure::Crowded,
             _ if self.is_passing() => Failure::Unavailable,
             _ if self.is_behind() => Failure::Behind,
             Self::Silent | Self::UpstreamDown => Failure::Unavailable,
@@ -418,7 +419,10 @@ impl Fault {
         matches!(
             self,
             Self::Problem(Problem::Busy { .. })
-                | Self::Call(CallError::Unavailable | CallError::Net(NetError::Broken(_)))
+                | Self::Call(
+                    CallError::Unavailable
+                        | CallError::Net(NetError::Broken(_) | NetError::Crowded)
+                )
         )
     }
 }
@@ -445,7 +449,8 @@ impl From<Incident> for Error {
             Fault::Forked(evidence) => Self::Forked(evidence),
             Fault::Incompatible(version) => Self::Incompatible { server, version },
             Fault::Problem(Problem::NotRegistered) => Self::NotRegistered { home: server },
-            Fault::Problem(Problem::Busy { .. }) => Self::Busy { server },
+            Fault::Problem(Problem::Busy { .. })
+            | Fault::Call(CallError::Net(NetError::Crowded)) => Self::Busy { server },
             Fault::Problem(Problem::Stopped) => Self::Stopped { server },
             Fault::Problem(Problem::Full) => Self::Full { server },
             Fault::Problem(Problem::Blocked(block)) => Self::Blocked { server, block },

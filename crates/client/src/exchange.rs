@@ -148,6 +148,11 @@ impl<'a> Exchange<'a> {
         if matches!(failure, Failure::Unavailable | Failure::CutOff) {
             self.group.carry_if_unserved();
         }
+        // A later request may have to wait for that, and fail without a call of its own.
+        if failure == Failure::Crowded {
+            let incident = Incident { server: link.server(), fault: fault.clone() };
+            *self.group.finder().reports.of(attempt.way) = Some(incident);
+        }
         attempt.note(&link, fault);
         failure
     }

@@ -2,24 +2,26 @@
 
 mod backoff;
 mod bulk_window;
+mod fair_queue;
+mod link_rate;
 mod periods;
-mod quotas;
 mod rota;
 mod rtt;
+mod scheduler;
 mod tallies;
 mod turns;
-mod window;
 
 pub use backoff::{backoff, backoff_limit};
 pub use bulk_window::{BulkWindow, FRAGMENT_BYTES_MIN};
+pub use fair_queue::{FairQueue, Flow};
+pub use link_rate::{LATE_AFTER, LinkRate};
 pub use periods::{
     CALL_LIMIT, LEASE, LEASE_END, RETRY_MAX, SWEEP_PERIOD, UPKEEP_PERIOD, WAIT_LIMIT,
 };
-pub use quotas::{Quota, Quotas};
 pub use rtt::{Rtt, TIMEOUT_MIN};
+pub use scheduler::{Place, Scheduler};
 pub use tallies::Tallies;
-pub use turns::{Turn, Turns};
-pub use window::{Admitted, Flow, Room, Window};
+pub use turns::{Room, Turn, Turns};
 
 /// This replica cannot serve the call now, though another may. A command that was refused may
 /// still be applied.

@@ -41,17 +41,21 @@ impl<K: Ord + Clone, V: Default> Rota<K, V> {
         self.members.get_mut(key).map(|member| &mut member.value)
     }
 
-    /// The value of `key`, which is added if need be. `weight` applies from its next turn on. A key
-    /// that finds more than `in_order_max` others goes ahead of them.
-    pub fn enter(&mut self, key: &K, weight: u32, in_order_max: usize) -> &mut V {
-        let is_crowded = self.members.len() > in_order_max;
+    pub fn len(&self) -> usize {
+        self.members.len()
+    }
+
+    /// Each key with its weight and value.
+    pub fn iter(&self) -> impl Iterator<Item = (&K, u32, &V)> {
+        self.members.iter().map(|(key, member)| (key, member.weight, &member.value))
+    }
+
+    /// The value of `key`, which is added if need be. `weight` applies from its next turn on.
+    pub fn enter(&mut self, key: &K, weight: u32) -> &mut V {
         let weight = weight.max(1);
         let member = self.members.entry(key.clone()).or_insert_with(|| {
             self.arrivals += 1;
-            let due = match is_crowded {
-                true => (self.now, -self.arrivals),
-                false => (self.now + STRIDE / u128::from(weight), self.arrivals),
-            };
+            let due = (self.now + STRIDE / u128::from(weight), self.arrivals);
             self.order.insert(due, key.clone());
             Member { due, weight, value: V::default() }
         });

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::channel::oneshot;
 use futures::future::{BoxFuture, Shared};
-use guildhall_flow::Quotas;
+use guildhall_flow::Scheduler;
 use guildhall_machine::TenureId;
 use guildhall_protocol::{Ask, GroupId, Hash, PublicKey, Signed, Statement, Submit, Wanted};
 use guildhall_serving::{Answer, Serving};
@@ -41,9 +41,9 @@ pub struct Home {
     /// Hints that are being asked for a chain, or just were, by the hash of the question.
     pub(crate) asking: Mutex<BTreeMap<Hash, Asking>>,
     /// The addresses that those questions may be calling, by the user who asked first.
-    pub(crate) dials: Quotas<PublicKey>,
+    pub(crate) dials: Scheduler<PublicKey>,
     /// The same, for siblings, who all count as one.
-    pub(crate) sibling_dials: Quotas<PublicKey>,
+    pub(crate) sibling_dials: Scheduler<PublicKey>,
     /// How many groups each user has been the first to look up here, since the start.
     pub(crate) introduced: Mutex<BTreeMap<PublicKey, u32>>,
     pub(crate) sole_trunks: SoleTrunks,
@@ -53,9 +53,9 @@ pub struct Home {
 /// Inquiries may call half of the addresses that a replica can at once, so that trunks have the rest.
 /// Its own users have a third of those, and each of them an eighth of that. The rest is for what the
 /// home's other processes pass to it, however many they are.
-fn dials(base: &Base) -> (Quotas<PublicKey>, Quotas<PublicKey>) {
+fn dials(base: &Base) -> (Scheduler<PublicKey>, Scheduler<PublicKey>) {
     let third = (base.serving.host.net.links_max() / 6).max(16);
-    (Quotas::new(third, third / 8), Quotas::new(2 * third, 2 * third))
+    (Scheduler::with_quota(third, third / 8), Scheduler::with_quota(2 * third, 2 * third))
 }
 
 impl Home {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
-use guildhall_flow::{Quota, WAIT_LIMIT};
+use guildhall_flow::{Place, WAIT_LIMIT};
 use guildhall_host::{Lane, Net, Route};
 use guildhall_link::{Link, decode_frame};
 use guildhall_protocol::{Frame, Hash, Hint, Problem, PublicKey, Request, Tag, hash};
@@ -75,7 +75,7 @@ impl Home {
         self: &Arc<Self>,
         sibling: Option<usize>,
         inquiry: Inquiry,
-        dials: Quota<PublicKey>,
+        dials: Place<PublicKey>,
     ) -> Asking {
         let question = inquiry.question(sibling);
         let ask = || {

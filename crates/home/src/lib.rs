@@ -10,7 +10,7 @@
 //! | `lookup`, `inquiry` | Finds a group's chain |
 //! | `proxy` | Carries a request to the authority |
 //! | `upstreams` | The authorities that this replica has a trunk to, which groups cross each, and what it keeps of them |
-//! | `upstream`, `windows` | One authority: a handle on the trunk's task, and how many requests may be under way |
+//! | `upstream`, `credit` | One authority: a handle on the trunk's task, and how many requests may be under way |
 //! | `outage` | Finds out why an authority is out of reach |
 //! | `scout` | Finds out whether a fellow replica can reach it |
 //! | `way` | The candidates for a trunk, and a call to one of them |
@@ -18,6 +18,7 @@
 
 mod base;
 mod caller;
+mod credit;
 mod directory;
 mod home;
 mod inquiry;
@@ -33,7 +34,6 @@ mod tests;
 mod upstream;
 mod upstreams;
 mod way;
-mod windows;
 
 pub use base::Place;
 pub use directory::Directory;

@@ -22,6 +22,19 @@ impl Home {
         self.upstreams.get((authority, self.base.place.owner_of(group)))?.outage_for_all()
     }
 
+    /// The word of the authority of `group` that it is overloaded, if that has come lately.
+    pub fn overload(&self, group: GroupId) -> Option<guildhall_protocol::Overload> {
+        let authority = self.base.directory.known(group)?.chain.current().server;
+        self.upstreams.get((authority, self.base.place.owner_of(group)))?.credit.overload(group)
+    }
+
+    /// Whether another server governs `group`, and is not known to be down or overloaded.
+    pub fn has_other_way(&self, group: GroupId) -> bool {
+        let authority = self.base.directory.known(group).map(|it| it.chain.current().server);
+        authority.is_some_and(|it| it != self.base.server() && self.outage(group, it).is_none())
+            && self.overload(group).is_none()
+    }
+
     /// The authorities that this replica's users need and that are out of reach.
     pub fn unreached(&self) -> BTreeSet<Hint> {
         let down = self.upstreams.all().into_iter().filter(|it| it.outage().is_some());

@@ -14,7 +14,7 @@ use guildhall_protocol::{
 };
 use guildhall_serving::{Answer, Load, Reader, Reply, Ticket, bad_request, one, parts_of_text};
 use guildhall_tail::Tail;
-use guildhall_trunk::{Class, JOINS_LOG, Passed, Up, joiner};
+use guildhall_trunk::{Class, Held, JOINS_LOG, Passed, Up, joiner};
 use tokio::time::Instant;
 use tracing::debug;
 
@@ -72,7 +72,11 @@ impl Home {
         let (mut former, began) = (None, Instant::now());
         let joiner =
             if let Relayed::Ask { ask, .. } = &request.0 { joiner(&ask.value) } else { None };
-        let answer = self.carry_on(lookup, request, (deadline, ahead), &mut former).await;
+        let group = lookup.value.group;
+        let answer = self.clone().carry_on(lookup, request, (deadline, &ahead), &mut former).await;
+        if let Some(word) = answer.is_err().then(|| self.overload(group)).flatten() {
+            ahead(Frame::Status(guildhall_protocol::Status::Overloaded(word)));
+        }
         let has_moved = former.is_some();
         if let Some(user) = joiner {
             debug!(target: JOINS_LOG, %user, has_moved, ms = began.elapsed().as_millis(), "carried");
@@ -270,7 +274,7 @@ impl Home {
         (user, deadline): (PublicKey, Option<Instant>),
         passed: Arc<Passed>,
     ) -> Answer {
-        let pass = async |class| {
+        let pass = async |class, held| {
             let time_left = deadline.map(|it| it.duration_since(Instant::now()).as_millis() as u32);
             let is_named = passed.request.names_home(self.base.server());
             let up = Up::Pass {
@@ -278,7 +282,7 @@ impl Home {
                 record: Some(record),
                 time_left_ms: time_left.unwrap_or(u32::MAX),
                 request: passed.clone(),
-                held: None,
+                held,
                 opening: None,
                 card: is_named.then(|| Box::new(self.base.directory.card())),
             };
@@ -290,7 +294,7 @@ impl Home {
         };
         let respond = |answer: Answered| one(answer.frame);
         let Request::Ask(Signed { value: ask, .. }) = &passed.request else {
-            return pass(Class::Live(user)).await.map(respond);
+            return pass(Class::Write(user), None).await.map(respond);
         };
         match &ask.operation {
             Operation::Open(open) => {
@@ -300,17 +304,14 @@ impl Home {
                     admission.check(&[Load::Tails(user)])?;
                 }
                 let is_join = !open.joins.is_empty();
-                if is_join {
-                    // Not `Busy`, which would keep the user from going direct.
-                    admission.check_join(id.group, reader).or(Err(Problem::Unavailable))?;
-                }
                 let class = if is_join { Class::Join } else { Class::Resume };
-                let Answered { frame: answer, heads } = pass(class(user)).await?;
-                let answer = match is_join {
-                    true => admission.hold_joiners_snapshot(id.group, reader, answer),
-                    false => admission.hold_snapshot(id.group, reader, answer),
-                };
-                let answer = answer.or(Err(Problem::Unavailable))?;
+                let wants_short = admission.is_crowded(id.group, reader, is_join);
+                let held = wants_short.then(|| Held { wants_short, ..Held::default() });
+                let Answered { frame, heads } = pass(class(user), held).await?;
+                // Not `Busy`, which would keep the user from going direct.
+                let answer = admission
+                    .hold_snapshot(id.group, reader, frame.clone())
+                    .map_err(|_| joined_alone(&frame).unwrap_or(Problem::Unavailable.into()))?;
                 let upstreams = self.upstreams.clone();
                 // The snapshot is this tenure's grant of each stream, from its head on.
                 let Some((modes, heads)) = open.modes().zip(heads) else { return Ok(one(answer)) };
@@ -330,16 +331,16 @@ impl Home {
                 Ok(one(answer).chain(ticket.keep_with(tail)).boxed())
             }
             Operation::Heads | Operation::Check { .. } | Operation::Homes => {
-                pass(Class::Live(user)).await.map(respond)
+                pass(Class::Check(user), None).await.map(respond)
             }
-            Operation::HandOff { .. } => pass(Class::Control).await.map(respond),
+            Operation::HandOff { .. } => pass(Class::Control, None).await.map(respond),
             Operation::Read(_)
             | Operation::Members { .. }
             | Operation::List { .. }
             | Operation::Offers { .. }
             | Operation::Own { .. }
             | Operation::Seal { .. } => {
-                let page = pass(Class::History(user)).await?.frame;
+                let page = pass(Class::History(user), None).await?.frame;
                 // Not `Busy`, which would keep the user from going direct.
                 Ok(one(self
                     .base
@@ -373,4 +374,10 @@ impl Home {
 fn is_elsewhere(answer: &[u8]) -> bool {
     Frame::is_chain(answer)
         || matches!(Frame::problem(answer), Some(Problem::UnknownGroup | Problem::Stopped))
+}
+
+/// What a joiner is told in place of a `snapshot` that has no room, if it shows that they are in.
+fn joined_alone(snapshot: &[u8]) -> Option<Reply> {
+    let statement = decode_frame(snapshot).ok()?.statement()?.clone();
+    statement.value.has_joined().then(|| Frame::Verdicts(statement).into())
 }

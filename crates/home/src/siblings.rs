@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
 use guildhall_protocol::{GroupId, Problem, PublicKey};
-use guildhall_serving::{Answer, one};
+use guildhall_serving::{Answer, Reply, after_word, one};
 use guildhall_tail::{Found, Groups};
 use guildhall_trunk::{Change, Down, End, Ending, Event, Up, ViaReplica};
 
@@ -87,7 +87,10 @@ impl Home {
                 true
             }
             Up::Pass { .. } | Up::Backfill { .. } => {
-                return Ok(one(self.upstreams.call(&upstream, class, &up).await?.frame));
+                let answer = self.upstreams.call(&upstream, class, &up).await;
+                let answer = answer.map_or_else(|it| Reply::from(it).0, |it| it.frame);
+                let word = up.group().and_then(|group| upstream.credit.overload(group));
+                return Ok(after_word(word, one(answer)));
             }
         };
         Ok(one(done.then_some(Down::Done).ok_or(Problem::Unavailable)?.to_bytes()))

@@ -6,27 +6,26 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use futures::channel::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use futures::stream::{self, BoxStream, StreamExt};
-use guildhall_flow::Turn;
-use guildhall_host::Net;
+
+use guildhall_flow::WAIT_LIMIT;
+use guildhall_host::{Net, NetError, Random};
 use guildhall_protocol::{Card, Frame, GroupId, Problem, PublicKey, Signed, Status};
-use guildhall_serving::{Admission, Serving};
+use guildhall_serving::{Admission, Load, Serving};
 use guildhall_trunk::{Change, Class, Dictionary, Event, JOINS_LOG, RequestId, Up};
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use tracing::debug;
 
-use crate::way::Way;
-use crate::windows::Windows;
-
-/// A request's place in its window.
-pub(crate) type Place = Turn<PublicKey>;
+use crate::credit::{Credit, Place};
+use crate::way::{Way, empty_reply};
 
 /// See the module. The trunk stays open for as long as anyone holds this, and a little longer.
 pub struct Upstream {
     /// The replica that has its trunk while all is well.
     pub(crate) owner: u8,
     net: Arc<dyn Net>,
+    random: Arc<dyn Random>,
     admission: Admission,
     commands: UnboundedSender<Command>,
     pub(crate) state: watch::Sender<TrunkState>,
@@ -35,7 +34,7 @@ pub struct Upstream {
     requests_made: AtomicU64,
     /// For the flushes of its trunk.
     pub(crate) dictionary: Mutex<Dictionary>,
-    pub(crate) windows: Windows,
+    pub(crate) credit: Credit,
 }
 
 /// What the trunk's task shows of its state. Nobody else writes it.
@@ -101,6 +100,7 @@ impl Upstream {
         let upstream = Self {
             owner,
             net: serving.host.net.clone(),
+            random: serving.host.random.clone(),
             admission: serving.admission.clone(),
             commands,
             state: watch::Sender::new(TrunkState {
@@ -113,7 +113,7 @@ impl Upstream {
             reminders: watch::Sender::default(),
             requests_made: AtomicU64::new(0),
             dictionary: Mutex::default(),
-            windows: Windows::default(),
+            credit: Credit::default(),
         };
         (upstream, received)
     }
@@ -183,20 +183,40 @@ impl Upstream {
     /// gives up by dropping it. Each send carries what is left of the time in `up`.
     pub async fn call(&self, class: Class, up: &Up) -> Result<Bytes, Problem> {
         let began = Instant::now();
-        let turn = self.turn(class).await?;
+        let turn = self.turn(class, up.group()).await?;
         self.call_in(turn, class, &up.after(began.elapsed())).await
     }
 
-    /// Waits until the window has room for a request of `class`.
-    pub(crate) async fn turn(&self, class: Class) -> Result<Place, Problem> {
-        let turn = self.windows.take(class).await;
-        turn.ok_or(Problem::Busy { retry_after_ms: 1000 })
+    /// Waits until there is credit for a request of `class`.
+    pub(crate) async fn turn(
+        &self,
+        class: Class,
+        group: Option<GroupId>,
+    ) -> Result<Place, Problem> {
+        // An outage is waited out. An overload that was not foreseen is told while the user still waits.
+        let overdue = async {
+            sleep(2 * WAIT_LIMIT).await;
+            while group.and_then(|it| self.credit.overload(it)).is_none() {
+                sleep(WAIT_LIMIT).await;
+            }
+        };
+        let place = tokio::select! {
+            biased;
+            place = self.credit.take(class, group) => place,
+            () = overdue, if !matches!(class, Class::History(_) | Class::Control) => None,
+        };
+        place.ok_or_else(|| {
+            self.admission.note_refusal(Load::Trunk);
+            // About when those who wait now will have been served.
+            let wait_ms = WAIT_LIMIT.as_millis() as u64;
+            Problem::Busy { retry_after_ms: (wait_ms / 2 + self.random.below(wait_ms)) as u32 }
+        })
     }
 
     /// As [`Self::call`], for a request whose turn it is.
     pub(crate) async fn call_in(
         &self,
-        _turn: Place,
+        place: Place,
         class: Class,
         up: &Up,
     ) -> Result<Bytes, Problem> {
@@ -213,15 +233,28 @@ impl Upstream {
                 Order::Fail(refusal) => return refusal.ok_or(Problem::Unavailable),
             };
             let count = |reply| self.admission.hold_answer(user, reply);
-            let peer = way.address.clone();
+            let (peer, is_direct, sent) = (way.address.clone(), way.is_direct(), Instant::now());
             let call = way.call(&*self.net, class, up.after(began.elapsed()), count);
+            let call = async {
+                let (frame, mut rest) = call.await?;
+                let Some(Status::Overloaded(word)) = Frame::status(&frame) else {
+                    return Ok::<_, NetError>((None, frame));
+                };
+                Ok((Some(word), rest.next_prefixed().await?.ok_or_else(empty_reply)?))
+            };
             order = tokio::select! {
                 biased;
-                answer = call => match answer.map(|(frame, _)| frame) {
-                    Ok(frame) if Frame::problem(&frame) != Some(Problem::Unavailable) => {
+                answer = call => match answer {
+                    Ok((word, frame)) if Frame::problem(&frame) != Some(Problem::Unavailable) => {
                         if let (Class::Join(_), &Up::Pass { tenure, .. }) = (class, up) {
                             let (ms, bytes) = (began.elapsed().as_millis(), frame.len());
                             debug!(target: JOINS_LOG, %user, tenure, %peer, send, ms, bytes, "passed");
+                        }
+                        if let Some(group) = up.group() {
+                            word.inspect(|word| self.credit.keep(group, *word));
+                            // A sibling has credit of its own, and its users are to have no more turns than these.
+                            let has_waited = is_direct && word.is_some();
+                            self.credit.settle((&place, class, group), sent.elapsed(), has_waited);
                         }
                         ending.1 = Event::Answered(id);
                         let may_be_done = send > 1 && !matches!(class, Class::History(_));

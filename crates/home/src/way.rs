@@ -11,8 +11,6 @@ use guildhall_link::order;
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{Card, Hint, PublicKey, Signed, encode_versioned};
 use guildhall_trunk::{Class, Links, Up, ViaReplica};
-use parking_lot::Mutex;
-use tokio::time::Instant;
 
 use crate::base::Base;
 use crate::{Place, SiblingRequest};
@@ -32,8 +30,6 @@ pub(crate) struct Ways {
     addresses: Vec<Arc<str>>,
     siblings: usize,
     owner: u8,
-    /// The least time that one of the trunk's own calls to the authority has taken.
-    quickest: Arc<Mutex<Option<Duration>>>,
 }
 
 /// How to make one call to a peer.
@@ -62,15 +58,7 @@ impl Ways {
         let all = ranked.chain(order(ways.len(), number).into_iter().map(|it| (it, &ways[it])));
         let addresses = Vec::from_iter(all.map(|(_, address)| address.as_str().into()));
         let (net, siblings) = (base.serving.host.net.clone(), addresses.len() - ways.len());
-        Self {
-            net,
-            home: base.server(),
-            card: Arc::new(card),
-            addresses,
-            siblings,
-            owner,
-            quickest: Arc::default(),
-        }
+        Self { net, home: base.server(), card: Arc::new(card), addresses, siblings, owner }
     }
 
     pub fn authority(&self) -> PublicKey {
@@ -117,20 +105,7 @@ impl Ways {
         up: Up,
     ) -> BoxFuture<'static, Option<(Bytes, Frames)>> {
         let call = self.to(peer, has_trunk).call(&*self.net, Class::Control, up, |reply| reply);
-        let (quickest, began) =
-            (self.is_direct(peer).then(|| self.quickest.clone()), Instant::now());
-        let note = move |_: &_| {
-            if let Some(mut least) = quickest.as_ref().map(|it| it.lock()) {
-                *least = Some(began.elapsed().min(least.unwrap_or(Duration::MAX)));
-            }
-        };
-        call.map(|reply| reply.ok().inspect(note)).boxed()
-    }
-
-    /// What the windows of a trunk to `peer` go by. A sibling has windows of its own, which know the
-    /// path, so those before it are as wide as they can be.
-    pub fn least_round_trip(&self, peer: usize) -> Duration {
-        if self.is_direct(peer) { self.quickest.lock().unwrap_or_default() } else { Duration::MAX }
+        call.map(Result::ok).boxed()
     }
 }
 
@@ -144,7 +119,16 @@ impl Links for Ways {
     }
 }
 
+pub(crate) fn empty_reply() -> NetError {
+    NetError::Broken("the reply is empty".into())
+}
+
 impl Way {
+    /// Whether it leads to the authority itself.
+    pub fn is_direct(&self) -> bool {
+        self.beyond.is_none()
+    }
+
     /// Has the authority hold a user's request until it has accepted that opening.
     pub fn behind(self, opening: Option<u64>) -> Self {
         Self { opening, ..self }
@@ -185,7 +169,7 @@ impl Way {
         async move {
             let mut frames = Frames::new(count(reply.await?), bytes_max);
             let first = frames.next_prefixed().await?;
-            Ok((first.ok_or_else(|| NetError::Broken("the reply is empty".into()))?, frames))
+            Ok((first.ok_or_else(empty_reply)?, frames))
         }
     }
 }

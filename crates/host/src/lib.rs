@@ -28,8 +28,8 @@ pub use frames::Frames;
 pub use locked::LockedDisk;
 pub use memory::{MEMORY_BYTES_MIN, system_memory_bytes, tight_data_limit_bytes};
 pub use net::{
-    Call, Expected, FailedCall, Handler, Incoming, Lane, Net, NetError, Reply, Response, Route,
-    ServerKey, Stage,
+    Call, Expected, FailedCall, Handler, Incoming, Lane, Net, NetError, Probe, Reply, Response,
+    Route, ServerKey, Stage,
 };
 pub use open_files::OpenFiles;
 pub use origins::{AddressQuotas, Connected, Origin, Origins};

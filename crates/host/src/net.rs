@@ -84,10 +84,38 @@ pub struct Incoming {
     pub caller: Option<ServerKey>,
     /// Where it comes from, if that has quotas.
     pub origin: Option<crate::Origin>,
+    /// Watches its connection, if that can be done.
+    pub probe: Option<Probe>,
     /// Which request format `body` has.
     pub route: Route,
     /// The whole request.
     pub body: Bytes,
+}
+
+/// Finds out whether the next write to one connection meets a queue.
+#[derive(Clone)]
+pub struct Probe(Arc<dyn Fn(Duration) -> Option<Promptness> + Send + Sync>);
+
+/// Whether a write was acknowledged in time. `None` if that cannot be told.
+type Promptness = BoxFuture<'static, Option<bool>>;
+
+impl Probe {
+    /// See [`Self::watch`].
+    pub fn new(watch: impl Fn(Duration) -> Option<Promptness> + Send + Sync + 'static) -> Self {
+        Self(Arc::new(watch))
+    }
+
+    /// The write has the connection's quickest round trip and `slack`. `None` if earlier ones are
+    /// still on their way.
+    pub fn watch(&self, slack: Duration) -> Option<Promptness> {
+        self.0(slack)
+    }
+}
+
+impl std::fmt::Debug for Probe {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("Probe")
+    }
 }
 
 /// A response as its sender makes it. It is polled only as fast as the caller reads, and dropped
@@ -103,6 +131,9 @@ pub enum NetError {
     /// No connection could be made.
     #[error("cannot connect: {0}")]
     Unreachable(String),
+    /// The server has turned the connection away, before any handshake.
+    #[error("the server has too many callers")]
+    Crowded,
     /// The other end proved another key than the one asked for.
     #[error("the server at that address has another key")]
     WrongKey,
@@ -151,7 +182,7 @@ pub enum Stage {
     Dialling,
     /// It has, as that of a frozen process does too.
     Connected,
-    /// The peer is busy. It has said to wait for the handshake, and repeats that every 5 s.
+    /// The peer is busy. It has said to wait for the handshake, and repeats that ever more rarely.
     InLine,
     /// The handshake is done.
     Open,
@@ -212,6 +243,11 @@ pub trait Handler: Send + Sync + 'static {
     /// Whether a user asks for a page, which gives way to live traffic on whichever lane it comes.
     fn is_read(&self, _request: &Incoming) -> bool {
         false
+    }
+
+    /// How far apart users' handshakes are to be, while those who are in already wait for their turns.
+    fn handshake_gap(&self) -> Duration {
+        Duration::ZERO
     }
 
     /// Whether `server` has standing here, which a key that anyone can make does not. Asked when

@@ -44,7 +44,7 @@ struct Shared {
 
 impl Default for Pacer {
     fn default() -> Self {
-        let turns = Turns::new(1, usize::MAX, usize::MAX);
+        let turns = Turns::new(guildhall_flow::Room::of(1));
         Self(Arc::new(Shared { state: Mutex::default(), turns }))
     }
 }

@@ -14,7 +14,7 @@ use guildhall_host::{Call, Frames, Lane, NetError, Route, Stage};
 use guildhall_protocol::limits::{FIRST_STATUS, STATUS_PERIOD};
 use guildhall_protocol::{Frame, Problem};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::silence::{Meter, Silence};
 use crate::{CallError, Link, Reply, SILENT_AFTER};
@@ -48,6 +48,9 @@ pub trait Observer: Sync {
 
     /// One has given a sign since, or has sent so many more bytes of a long reply.
     fn heard(&self, _bytes: u64) {}
+
+    /// The call waits in a replica's line. This is repeated for as long as it does.
+    fn in_line(&self) {}
 }
 
 impl Observer for () {}
@@ -225,34 +228,37 @@ impl<'a> Calling<'a> {
                 }
             };
             tokio::select! {
-                biased;
-                Some((replica, result)) = ended => match result {
-                    Ok((frame, frames)) => {
-                        let late = |other: &usize| *other != replica && asked[*other] == Asked::Late;
-                        link.answered(replica, &frame, (0..asked.len()).filter(late));
-                        return Ok((replica, frame, frames));
-                    }
-                    Err(error) => {
-                        asked[replica] = Asked::Failed;
-                        self.copies.fetch_sub(error.is_unsent().into(), Ordering::Relaxed);
-                        link.avoid(replica);
-                        let is_last = hedge == Hedge::Never && !error.is_unsent()
-                            || error == CallError::Unavailable
-                                && attempts.is_empty()
-                                && link.health.lock().out_at.as_mut().map(|at| *at = Instant::now()).is_some();
-                        failure = failure.or_more_telling(error);
-                        if is_last {
-                            return Err(failure);
+                            biased;
+                            Some((replica, result)) = ended => match result {
+                                Ok((frame, frames)) => {
+                                    let late = |other: &usize| *other != replica && asked[*other] == Asked::Late;
+                                    link.answered(replica, &frame, (0..asked.len()).filter(late));
+                                    return Ok((replica, frame, frames));
+                                }
+                                Err(error) => {
+                                    asked[replica] = Asked::Failed;
+                                    self.copies.fetch_sub(error.is_unsent().into(), Ordering::Relaxed);
+                                    link.avoid(replica);
+                                    // A crowd that went on to the other replicas would make three calls of one.
+            let is_last = error == NetError::Crowded.into() && attempts.is_empty()
+            || hedge == Hedge::Never && !error.is_unsent()
+                                        || error == CallError::Unavailable
+                                            && attempts.is_empty()
+                                            && link.health.lock().out_at.as_mut().map(|at| *at = Instant::now()).is_some();
+
+            failure = failure.or_more_telling(error);
+                                    if is_last {
+                                        return Err(failure);
+                                    }
+                                }
+                            },
+                            () = late, if hedge != Hedge::Never => {
+                                if let Some(replica) = latest.filter(|it| asked[*it] == Asked::Waiting) {
+                                    (silences, asked[replica]) = (silences + 1, Asked::Late);
+                                    link.avoid(replica);
+                                }
+                            }
                         }
-                    }
-                },
-                () = late, if hedge != Hedge::Never => {
-                    if let Some(replica) = latest.filter(|it| asked[*it] == Asked::Waiting) {
-                        (silences, asked[replica]) = (silences + 1, Asked::Late);
-                        link.avoid(replica);
-                    }
-                }
-            }
             self.lead.send_replace(None);
         }
     }
@@ -290,7 +296,20 @@ impl<'a> Calling<'a> {
             return pending().await;
         };
         let mut stage = *stages.borrow_and_update();
-        while stage != Stage::Open && stages.changed().await.is_ok() {
+        while stage != Stage::Open {
+            match Box::pin(timeout(2 * STATUS_PERIOD, stages.changed())).await {
+                Ok(Ok(())) => {}
+                Ok(Err(_)) => break,
+                Err(_) => {
+                    if stage == Stage::InLine {
+                        self.observer.in_line();
+                    }
+                    continue;
+                }
+            }
+            if stage == Stage::InLine {
+                self.link.health.lock().in_line_at = Some(Instant::now());
+            }
             stage = *stages.borrow_and_update();
             let is_in_line = stage == Stage::InLine;
             *has_waited |= is_in_line;

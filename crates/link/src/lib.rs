@@ -43,7 +43,7 @@ impl CallError {
     /// Whether no connection was made, so that the request cannot have arrived.
     pub fn is_unsent(&self) -> bool {
         use NetError::*;
-        matches!(self, Self::Net(Unreachable(_) | WrongKey | Forbidden))
+        matches!(self, Self::Net(Unreachable(_) | Crowded | WrongKey | Forbidden))
     }
 
     fn or_more_telling(self, later: Self) -> Self {
@@ -79,6 +79,8 @@ struct Health {
     called: u32,
     /// The last failure, if every replica has failed since one answered with more than the chain.
     out_at: Option<Instant>,
+    /// When a replica last had this caller in line. It is busy, so that being late shows nothing.
+    in_line_at: Option<Instant>,
 }
 
 impl Link {
@@ -273,10 +275,11 @@ impl Link {
 
     /// How much later than it was promised a frame may begin.
     fn margin(&self, lane: Lane) -> Duration {
+        let was_in_line = self.health.lock().in_line_at.is_some_and(|at| at.elapsed() < WAIT_LIMIT);
         // Pages and copies are served at low priority, and the trouble is likely to be the caller's
         // own link, which a second copy would have to share.
         let least = match lane {
-            Lane::Live if self.is_in_line(lane) => WAIT_LIMIT + SILENT_AFTER,
+            Lane::Live if was_in_line || self.is_in_line(lane) => WAIT_LIMIT + SILENT_AFTER,
             Lane::Live => Duration::ZERO,
             _ => CALL_LIMIT - STATUS_PERIOD,
         };

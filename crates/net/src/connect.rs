@@ -3,6 +3,7 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, select_all};
@@ -19,7 +20,7 @@ use crate::drive::{
     FRAME_BYTES_MAX, HEADER_BYTES_MAX, SERVER_CALLS_MAX, STREAM_ERRORS_MAX, reply_window_bytes,
 };
 use crate::gauge::Gauge;
-use crate::handshakes::ANSWER_PREFIX;
+use crate::handshakes::{ANSWER_PREFIX, promise_after};
 use crate::listen::socket_for;
 use crate::mux::Driver;
 use crate::path::{Path, TIMEOUTS};
@@ -180,18 +181,28 @@ async fn shake_hands(
     (path, stage): (&Path, &watch::Sender<Stage>),
     limit: Duration,
 ) -> Result<Session, NetError> {
-    let mut received = 0;
+    let received = AtomicUsize::new(0);
     let heard = |bytes| {
-        received = bytes;
+        received.store(bytes, Relaxed);
         if bytes <= ANSWER_PREFIX.len() {
             path.heard();
             stage.send_replace(Stage::InLine);
         }
     };
     let silence = async {
-        let (mut words, mut patience) = (stage.subscribe(), limit);
-        while timeout(patience, words.changed()).await.is_ok() {
-            patience = limit + WAIT_LIMIT;
+        let (mut words, mut promised) = (stage.subscribe(), Duration::ZERO);
+        loop {
+            let is_last = promised <= WAIT_LIMIT;
+            let wait = if is_last { promised + limit } else { WAIT_LIMIT };
+            match timeout(wait, words.changed()).await {
+                Ok(_) => promised = promise_after(received.load(Relaxed)),
+                Err(_) if is_last => return,
+                // A promise that still holds is as good as a sign of life.
+                Err(_) => {
+                    promised -= WAIT_LIMIT;
+                    path.heard();
+                }
+            }
         }
     };
     let session = tokio::select! {
@@ -199,9 +210,9 @@ async fn shake_hands(
         session = Session::handshake(tls.into(), socket, heard) => session,
         () = silence => return Err(unreachable("timed out: its host answers, but not the process")),
     };
-    if session.is_err() && received == ANSWER_PREFIX.len() {
+    if session.is_err() && received.load(Relaxed) == ANSWER_PREFIX.len() {
         path.turned_away();
-        return Err(unreachable("the server has too many callers"));
+        return Err(NetError::Crowded);
     }
     session.map_err(|error| {
         unreachable(format_args!(

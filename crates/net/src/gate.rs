@@ -152,6 +152,13 @@ impl Gate {
         Self { limits, dealers, own_key, handler, calls, greedy_calls, keys, request_bytes }
     }
 
+    /// A line for this listener.
+    pub(crate) fn handshakes(&self) -> crate::handshakes::Handshakes {
+        let handler = self.handler.clone();
+        let gap = move || handler.handshake_gap();
+        crate::handshakes::Handshakes::new(self.limits.handshakes_waiting_max, gap)
+    }
+
     /// The peer at the other end of a new connection.
     pub(crate) fn peer(&self, key: Option<ServerKey>, lane: Lane, seat: Seat) -> Peer {
         let calls = Arc::new(Semaphore::new(self.limits.key_calls_max));
@@ -211,7 +218,8 @@ impl Gate {
             (self.places(peer)?, self.limits.request_timeout)
         };
         let body = self.read(route, (trusted, time_limit), body).await?;
-        let request = Incoming { origin: peer.origin.clone(), caller, route, body };
+        let probe = peer.account.socket().filter(|_| caller.is_none()).and_then(|it| it.probe());
+        let request = Incoming { origin: peer.origin.clone(), probe, caller, route, body };
         let is_read = peer.lane == Lane::History || self.handler.is_read(&request);
         let response = self.handler.clone().handle(request);
         let (account, socket) = (peer.account.clone(), peer.account.socket());

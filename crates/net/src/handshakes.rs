@@ -6,18 +6,28 @@
 
 use std::future::pending;
 use std::io;
+use std::time::Duration;
 
-use guildhall_flow::{Flow, Room, TIMEOUT_MIN, Turns, WAIT_LIMIT};
+use guildhall_flow::{Flow, Room, TIMEOUT_MIN, Turn, Turns, WAIT_LIMIT};
+
+use parking_lot::Mutex;
 use rustls::server::{Accepted, Acceptor};
+
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::task::yield_now;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
 
 /// How every answer to a hello begins: a record of the handshake, of under 256 bytes. One of these
 /// bytes by itself says "wait", needs no cryptography, and is good TLS to a caller who knows nothing of that.
 pub(crate) const ANSWER_PREFIX: [u8; 4] = [0x16, 3, 3, 0];
+
+/// How long a caller waits after so many of those bytes, until the next or the end. It doubles, so that
+/// four last for 75 s.
+pub(crate) fn promise_after(bytes: usize) -> Duration {
+    WAIT_LIMIT * (1 << bytes.clamp(1, ANSWER_PREFIX.len()) >> 1)
+}
 
 /// What a caller claims to be, by the server name that it sends. Nothing is proved yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,14 +79,26 @@ pub(crate) fn turn_away(socket: &TcpStream) -> io::Error {
 }
 
 /// One listener's line, with a share for each [`Claim`].
-pub(crate) struct Handshakes(Turns<()>);
+pub(crate) struct Handshakes {
+    turns: Turns<()>,
+    /// Users wait here first, where they keep no place from a server.
+    users: Turns<()>,
+    /// When the next user may go on.
+    user_due: Mutex<Instant>,
+    /// See [`guildhall_host::Handler::handshake_gap`].
+    gap: Box<dyn Fn() -> Duration + Send + Sync>,
+}
 
 impl Handshakes {
     /// Sized for the current runtime. `waiting_max` callers of each kind may wait.
-    pub fn new(waiting_max: usize) -> Self {
+    pub fn new(waiting_max: usize, gap: impl Fn() -> Duration + Send + Sync + 'static) -> Self {
         metrics::counter!("guildhall_handshakes_shed_total").increment(0);
         let places = Handle::current().metrics().num_workers();
-        Self(Turns::with_room(Room::for_crowds(places, waiting_max, waiting_max)))
+        let room = Room { places, waiting_max, waiting_per_key_max: waiting_max };
+        // Those who have a place there are waiting too.
+        let users = Turns::new(Room { waiting_max: waiting_max.saturating_sub(places), ..room });
+        let user_due = Mutex::new(Instant::now());
+        Self { turns: Turns::new(room), users, user_due, gap: Box::new(gap) }
     }
 
     /// Returns in the caller's turn. Fails if it hangs up first, or too many are waiting.
@@ -86,14 +108,31 @@ impl Handshakes {
                 pending().await
             }
         };
-        let flow = || Flow { share: (claim as u8, 1), ..Flow::of(()) };
+        let turn = async {
+            let _first = if claim == Claim::User { Some(self.turn_of_user().await?) } else { None };
+            self.turns.take_in(|| Flow { class: (claim as u8, 1), ..Flow::of(()) }, 1).await
+        };
         let _turn = tokio::select! {
             biased;
             () = hung_up => return Err(io::ErrorKind::ConnectionAborted.into()),
-            turn = self.0.take_in(flow, 1) => turn.ok_or_else(|| turn_away(socket))?,
+            turn = turn => turn.ok_or_else(|| turn_away(socket))?,
         };
         yield_now().await;
         Ok(())
+    }
+
+    /// Users come in no faster than the handler gets to those who are in.
+    async fn turn_of_user(&self) -> Option<Turn<()>> {
+        let (turn, gap) = (self.users.take(()).await?, (self.gap)());
+        if !gap.is_zero() {
+            let due = {
+                let mut due = self.user_due.lock();
+                *due = (*due + gap).max(Instant::now());
+                *due
+            };
+            sleep_until(due).await;
+        }
+        Some(turn)
     }
 
     /// The same, and tells the caller meanwhile. Returns how much of [`ANSWER_PREFIX`] that took.
@@ -103,7 +142,7 @@ impl Handshakes {
             sleep(TIMEOUT_MIN / 4).await;
             while let Some(next) = ANSWER_PREFIX.get(told.1..=told.1) {
                 told.1 += socket.try_write(next)?;
-                sleep(WAIT_LIMIT).await;
+                sleep(promise_after(told.1)).await;
             }
             Err(io::ErrorKind::TimedOut.into())
         };
@@ -127,14 +166,15 @@ mod tests {
 
     #[tokio::test]
     async fn users_are_told_to_wait_or_turned_away_and_hold_up_no_server() {
-        let (listener, line) = (listen(([127, 0, 0, 1], 0).into()).unwrap(), Handshakes::new(3));
+        let (listener, line) =
+            (listen(([127, 0, 0, 1], 0).into()).unwrap(), Handshakes::new(3, || Duration::ZERO));
         let pair = async || {
             let caller = connect_tcp(listener.local_addr().unwrap()).await.unwrap();
             let socket = listener.accept().await.unwrap().0;
             socket.writable().await.unwrap();
             (caller, socket)
         };
-        let (line, busy) = (&line, line.0.take(()).await);
+        let (line, busy) = (&line, line.turns.take(()).await);
         let enter = async |claim| {
             let (caller, socket) = pair().await;
             let mut wait = Box::pin(async move { line.wait_aloud(claim, &socket).await });

@@ -13,7 +13,6 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use guildhall_flow::Room;
 use guildhall_host::{Connected, Handler, Origin, Origins, Pacer, ServerKey};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
@@ -26,6 +25,9 @@ use crate::unsent::{Account, Unsent};
 /// Three replicas, each with full pools on three lanes. A known server's further connections count
 /// as a stranger's.
 const KEPT_PER_SERVER_MAX: usize = 3 * 3 * 2 * CONNECTIONS_MAX;
+
+/// More callers in line than this are a crowd.
+const CROWD: usize = 128;
 
 /// A listener says at most this often that it refuses connections.
 const WARN_PAUSE: Duration = Duration::from_secs(60);
@@ -256,8 +258,8 @@ impl Seat {
         });
     }
 
-    /// Whether a user may stay. Past `limit` one replaces the first of a crowd in line, who would be
-    /// served last, or else the longest idle user. So a crowd undoes no handshake, and displaces no server.
+    /// Whether a user may stay. Past `limit` one replaces the longest idle user, unless a crowd is in
+    /// line. So a crowd undoes no handshake, displaces no server, and costs nobody their turn.
     pub async fn fit_user(&self, limit: usize, refusals: &Refusals) -> bool {
         if !self.fit_address(refusals) {
             return false;
@@ -267,8 +269,8 @@ impl Seat {
             if table.seats.len() <= limit {
                 return true;
             }
-            let is_crowd = table.in_line.len() > Room::CROWD;
-            if is_crowd { &table.in_line } else { &table.idle_users }.values().next().copied()
+            let is_crowd = table.in_line.len() > CROWD;
+            table.idle_users.values().next().copied().filter(|_| !is_crowd)
         };
         refusals.note(limit);
         let Some(seat) = idlest else { return false };
@@ -370,8 +372,8 @@ impl Refusals {
 }
 
 #[tokio::test]
-async fn at_the_limit_a_user_replaces_the_first_of_a_crowd_in_line_and_else_the_longest_idle() {
-    for (in_line, replaced) in [(Room::CROWD, 0), (Room::CROWD + 1, 1)] {
+async fn at_the_limit_a_user_replaces_the_longest_idle_unless_a_crowd_is_in_line() {
+    for (in_line, replaced) in [(CROWD, vec![0]), (CROWD + 1, vec![])] {
         let (connections, from) = (Connections::default(), IpAddr::from([127, 0, 0, 1]));
         let enter = |standing| {
             let (seat, lease) = connections.enter(from);
@@ -381,10 +383,7 @@ async fn at_the_limit_a_user_replaces_the_first_of_a_crowd_in_line_and_else_the_
         let standings = [vec![Standing::User { calls: 0 }], vec![Standing::InLine; in_line]];
         let open = Vec::from_iter(standings.concat().into_iter().map(enter));
         let (newcomer, _lease) = connections.enter(from);
-        assert!(newcomer.fit_user(open.len(), &Refusals::new("test")).await);
-        assert_eq!(
-            Vec::from_iter((0..open.len()).filter(|it| open[*it].is_finished())),
-            [replaced]
-        );
+        assert_eq!(newcomer.fit_user(open.len(), &Refusals::new("test")).await, in_line <= CROWD);
+        assert_eq!(Vec::from_iter((0..open.len()).filter(|it| open[*it].is_finished())), replaced);
     }
 }

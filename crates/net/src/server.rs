@@ -103,7 +103,7 @@ pub async fn serve(
 ) {
     let gate = Arc::new(Gate::new(options.limits, Some(identity.key()), handler));
     let refusals = Refusals::new("public");
-    let handshakes = Handshakes::new(options.limits.handshakes_waiting_max);
+    let handshakes = gate.handshakes();
     let (replica, threads) = (options.replica, options.threads);
     let server = Arc::new(Server {
         identity,

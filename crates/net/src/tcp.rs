@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use guildhall_host::RoundTrip;
+use guildhall_host::{Probe, RoundTrip};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
 
@@ -86,6 +86,23 @@ mod linux {
             Some(RoundTrip { smoothed, queued })
         }
 
+        pub fn probe(self) -> Option<Probe> {
+            Some(Probe::new(move |slack| {
+                let is_idle =
+                    |it: &libc::tcp_info| it.tcpi_unacked == 0 && it.tcpi_notsent_bytes == 0;
+                let before = self.info().filter(is_idle)?;
+                let limit = Duration::from_micros(before.tcpi_min_rtt.into()) + slack;
+                let (acknowledged, due) = (before.tcpi_bytes_acked, tokio::time::sleep(limit));
+                Some(Box::pin(async move {
+                    due.await;
+                    let after = self.info()?;
+                    let is_prompt = after.tcpi_bytes_acked > acknowledged;
+                    // Otherwise this process was too busy to write.
+                    (is_prompt || !is_idle(&after)).then_some(is_prompt)
+                }))
+            }))
+        }
+
         pub fn sending(&self) -> Option<Sending> {
             let info = self.info()?;
             let bytes = |packets: u32| i64::from(packets) * i64::from(info.tcpi_snd_mss);
@@ -146,6 +163,10 @@ mod elsewhere {
         }
 
         pub fn round_trip(&self) -> Option<RoundTrip> {
+            None
+        }
+
+        pub fn probe(self) -> Option<Probe> {
             None
         }
 

@@ -128,8 +128,8 @@ pub fn serve_web(
     }
     let limits = options.limits;
     let (seats, refusals) = (options.connections.clone(), Refusals::new("web"));
-    let handshakes = Handshakes::new(limits.handshakes_waiting_max);
-    let site = Arc::new(Site { gate: Gate::new(limits, None, handler), options, handshakes });
+    let gate = Gate::new(limits, None, handler);
+    let site = Arc::new(Site { handshakes: gate.handshakes(), gate, options });
     let run = move |socket, seat| site.clone().converse(socket, seat);
     Ok(async move {
         let (limit, refusals) = (limits.for_users(), &refusals);

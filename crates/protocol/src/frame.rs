@@ -28,7 +28,8 @@ const STATUS_TAG: u8 = 8;
 pub enum Frame {
     /// The answer to a chain request or a founding, a redirect, or news of a handoff in a tail.
     Chain(ChainPart),
-    /// The verdict on each submitted entry, or the one verdict on an ask that gets nothing else.
+    /// The verdict on each submitted entry, or the one verdict on an ask that gets nothing else. Or the
+    /// statement of a snapshot that has no room, after a join that took effect.
     Verdicts(Signed<Statement>),
     /// One part for each head of the statement, in order.
     Snapshot {
@@ -123,6 +124,14 @@ impl Frame {
         prefixed.get(4) == Some(&STATUS_TAG)
     }
 
+    /// The status in a frame with its prefix, if it is one. No other kind of frame is decoded.
+    pub fn status(prefixed: &[u8]) -> Option<Status> {
+        match crate::decode_message(prefixed.get(4..).filter(|_| Self::is_status(prefixed))?) {
+            Ok(Self::Status(status)) => Some(status),
+            _ => None,
+        }
+    }
+
     /// The problem in a frame with its prefix, if it is one. No other kind of frame is decoded.
     pub fn problem(prefixed: &[u8]) -> Option<Problem> {
         crate::decode_message(prefixed.get(4..)?.strip_prefix(&[PROBLEM_TAG])?).ok()
@@ -160,7 +169,7 @@ impl Frame {
     }
 }
 
-/// A server's unsigned word that it is still there. It holds no count, which could weigh hidden
+/// A server's word that it is still there. It holds no count, which could weigh hidden
 /// circles.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Status {
@@ -174,12 +183,16 @@ pub enum Status {
     Check(Attestation),
     /// The same, but another user has reached the authority. So only the home is cut off.
     CutOff,
+    /// As `Waiting`, with the reason. On a trunk it goes before an answer that had to wait.
+    Overloaded(crate::Overload),
+    /// The home's link is full. It goes on, but a user who can is to go direct, as after `CutOff`.
+    Congested,
 }
 
 impl Status {
     /// Whether it says that the home cannot reach the authority.
     pub fn is_down(self) -> bool {
-        !matches!(self, Self::Waiting | Self::Idle)
+        !matches!(self, Self::Waiting | Self::Idle | Self::Overloaded(_) | Self::Congested)
     }
 }
 
@@ -279,6 +292,11 @@ impl Statement {
         Self { group, tenure, time, request: None, heads: vec![head], verdicts: Vec::new() }
     }
 
+    /// Whether it says that a join took effect.
+    pub fn has_joined(&self) -> bool {
+        self.verdicts.contains(&Verdict::Joined)
+    }
+
     /// Every commit that the statement vouches for.
     pub fn commits(&self) -> impl Iterator<Item = Head> {
         self.heads.iter().copied().chain(self.headers().map(Header::head))
@@ -337,6 +355,8 @@ pub enum Verdict {
     ),
     /// The answer to a [`crate::Operation::Check`] that names the present heads.
     Current,
+    /// In no answer. See [`crate::Overload`].
+    Overloaded,
 }
 
 /// A place in a circle, which the member can accept or decline.

@@ -43,6 +43,7 @@ mod message;
 mod meters;
 mod names;
 mod ordered;
+mod overload;
 mod overruling;
 mod owed;
 mod parcel;
@@ -123,6 +124,7 @@ pub use message::{
 pub use meters::{Counter, Meter, MeterRows, Meters};
 pub use names::Names;
 pub use ordered::SealedSignatures;
+pub use overload::Overload;
 pub use overruling::Overruling;
 pub use owed::Owed;
 pub use parcel::{Delivery, Parcel};

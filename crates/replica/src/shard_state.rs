@@ -231,8 +231,18 @@ impl ShardState {
         self: &Arc<Self>,
         read: impl Fn(&Archive, Reach) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, ReadError> {
+        self.read_in_turn(async {}, read).await
+    }
+
+    /// The same, but the disk is read only while it holds what `turn` gives.
+    pub async fn read_in_turn<T: Send + 'static>(
+        self: &Arc<Self>,
+        turn: impl Future,
+        read: impl Fn(&Archive, Reach) -> Result<T, ReadError> + Send + 'static,
+    ) -> Result<T, ReadError> {
         match read(&self.archive, Reach::Memory) {
             Err(ReadError::NotInMemory) => {
+                let _turn = Box::pin(turn).await;
                 let state = self.clone();
                 let read = self.host.threads.read(move || read(&state.archive, Reach::Disk));
                 Box::pin(self.unless_given_up(read)).await

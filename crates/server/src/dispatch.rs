@@ -22,13 +22,17 @@ impl Handler for Server {
         self.has_standing(PublicKey(server))
     }
 
+    fn handshake_gap(&self) -> std::time::Duration {
+        self.authority.handshake_gap()
+    }
+
     fn is_read(&self, request: &Incoming) -> bool {
         crate::users::is_read(request)
     }
 
     fn handle(self: Arc<Self>, request: Incoming) -> Response {
         let checked = self.replica.versions.check_call(&request);
-        let Incoming { caller, origin, route, body } = request;
+        let Incoming { caller, origin, probe, route, body } = request;
         let log = body.first().and_then(|&number| self.replica.shards.get(usize::from(number)));
         let log = log.filter(|_| route == Route::Log);
         if let Err(mismatch) = checked {
@@ -45,7 +49,7 @@ impl Handler for Server {
             _ if self.draining.load(Ordering::Relaxed) || self.replica.is_withdrawn() => {
                 one(Reply::from(Problem::Unavailable).0)
             }
-            (Route::Client, _) => answer_user(self, (&body, origin), ()),
+            (Route::Client, _) => answer_user(self, (&body, origin, probe), ()),
             (Route::Trunk, Some(home)) => match decode_weighed::<Up>(&body) {
                 Ok((up, weight)) => respond(async move {
                     let _ticket = self.replica.admission.hold_request(weight)?;

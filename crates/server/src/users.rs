@@ -9,10 +9,10 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
 use guildhall_home::Home;
-use guildhall_host::{Origin, Response};
+use guildhall_host::{Origin, Probe, Response};
 use guildhall_protocol::limits::{FIRST_STATUS, STATUS_PERIOD};
 use guildhall_protocol::{Frame, GroupId, Operation, Problem, Quota, Request, Status, Wanted};
-use guildhall_replica::{Answer, Load, Reply, Serving, one, respond};
+use guildhall_replica::{Answer, Load, Rank, Reply, Serving, one, respond};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -66,7 +66,7 @@ fn check_origin(
 /// Keeps `guard` for as long as the request waits for its answer.
 pub(crate) fn answer_user(
     process: Arc<impl ServesUsers>,
-    (body, origin): (&Bytes, Option<Origin>),
+    (body, origin, probe): (&Bytes, Option<Origin>, Option<Probe>),
     guard: impl Send + 'static,
 ) -> Response {
     let (request, weight, wanted) = match Request::weighed(body) {
@@ -79,6 +79,8 @@ pub(crate) fn answer_user(
     };
     let (group, (send, ahead), own) =
         (request.awaited_group(), unbounded_channel(), process.clone());
+    let (rank, egress) = (Rank::of(&request), process.parts().0.egress.clone());
+    let home = matches!(request, Request::ViaHome { .. }).then(|| process.parts().1.clone());
     let timed = crate::latency::histogram(&request).map(|it| (it, Instant::now()));
     let answer = async move {
         let (serving, home) = own.parts();
@@ -112,9 +114,12 @@ pub(crate) fn answer_user(
             origin.refund_registration();
         }
     });
-    match group {
-        Some(group) => with_status(process, group, ahead, answer),
-        None => respond(answer),
+    let Some(group) = group else { return respond(answer) };
+    let response = with_status(process, group, ahead, answer);
+    match rank.zip(probe) {
+        Some(paced) => egress
+            .pace(response, paced, move || home.as_ref().is_some_and(|it| it.has_other_way(group))),
+        None => response,
     }
 }
 
@@ -140,6 +145,9 @@ fn with_status(
                 }
                 status = status => match status {
                     Ok(status) => {
+                        let word = process.parts().1.overload(group);
+                        let word = word.filter(|_| status == Status::Waiting);
+                        let status = word.map_or(status, Status::Overloaded);
                         let frame = one(Frame::Status(status).to_bytes());
                         let due = Instant::now() + STATUS_PERIOD;
                         return Some((frame, Some((answer, ahead, due))));

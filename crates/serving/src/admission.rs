@@ -47,6 +47,9 @@ pub enum Load {
     Opens,
     /// The same, of writes.
     Checks,
+    /// Requests that wait at a home for credit on their trunk. Their queue counts them too.
+    Trunk,
+
     /// Entries for one stream. No stream's limit counts another's entries.
     Entries(StreamId),
     /// One reader's pages.
@@ -86,8 +89,7 @@ pub enum Load {
     GroupSnapshots(GroupId),
     /// The same, of all readers.
     Snapshots,
-    /// The same, of those that answer a committed join and found no other room.
-    JoinSnapshots,
+
     /// Parts of all pages and listings that have not been sent yet.
     UnsentPages,
     /// Those that a home is passing on to one user. They have no limit while all have room.
@@ -136,6 +138,8 @@ impl Load {
         match self {
             Self::Opens => ("opens_per_group", usize::MAX, 2000),
             Self::Checks => ("writes_per_group", usize::MAX, 1000),
+
+            Self::Trunk => ("trunk_queue", usize::MAX, 5000),
             Self::Entries(_) => ("entries_per_stream", 4096, 200),
             Self::Pages(_) => ("pages_per_reader", READS_MAX, 20),
             // A window from each of its replicas.
@@ -164,7 +168,7 @@ impl Load {
             Self::GroupSnapshots(_) | Self::Snapshots => {
                 ("snapshot_bytes", (256 << 20) / SNAPSHOT_PART_BYTES, 500)
             }
-            Self::JoinSnapshots => ("snapshot_bytes", (64 << 20) / SNAPSHOT_PART_BYTES, 500),
+
             Self::UnsentPages => ("page_bytes", (128 << 20) / PAGE_PART_BYTES, 500),
             Self::UnsentPagesOf(_) => ("page_bytes", usize::MAX, 500),
             // All the snapshots and pages that an authority lets one user have under way.
@@ -227,7 +231,7 @@ impl Admission {
             Load::GroupSnapshots(_) | Load::Snapshots => {
                 self.memory_bytes / 8 / SNAPSHOT_PART_BYTES
             }
-            Load::JoinSnapshots => self.memory_bytes / 32 / SNAPSHOT_PART_BYTES,
+
             Load::UnsentPages => self.memory_bytes / 16 / PAGE_PART_BYTES,
             _ => usize::MAX,
         })
@@ -248,7 +252,13 @@ impl Admission {
         .map(|load| load(user));
         let by_reader =
             [Load::Pages, Load::ReaderSnapshots].map(|load| load(Reader { user, relay: None }));
-        let queues = [Load::Opens, Load::Checks, Load::CopyBytes, Load::GroupWrites(GroupId::ZERO)];
+        let queues = [
+            Load::Opens,
+            Load::Checks,
+            Load::Trunk,
+            Load::CopyBytes,
+            Load::GroupWrites(GroupId::ZERO),
+        ];
         let shared = [
             Load::Requests,
             Load::History,
@@ -308,27 +318,11 @@ impl Admission {
         Ok(self.admit(Load::of_snapshots(group, reader).repeat(parts))?.attach(frame))
     }
 
-    /// Refuses a join, before it is committed, if a large snapshot might find no room after it. In the
-    /// room that is kept for joins each reader has one at a time, so that a few cannot fill it.
-    pub fn check_join(&self, group: GroupId, reader: Reader) -> Answer<()> {
-        let may_use_kept = self.in_flight(Load::ReaderSnapshots(reader)) == 0
-            && self.full(&[Load::JoinSnapshots]).is_empty();
-        if may_use_kept { Ok(()) } else { self.check(&Load::of_snapshots(group, reader)) }
-    }
-
-    /// As [`Self::hold_snapshot`] after a join, which may also use the room that is kept for joins.
-    pub fn hold_joiners_snapshot(
-        &self,
-        group: GroupId,
-        reader: Reader,
-        frame: Bytes,
-    ) -> Answer<Bytes> {
-        self.hold_snapshot(group, reader, frame.clone()).or_else(|_| {
-            let loads = [Load::ReaderSnapshots(reader), Load::JoinSnapshots];
-            let ticket = self.admit(loads.repeat(frame.len().div_ceil(SNAPSHOT_PART_BYTES)));
-            // Not `Busy`, which would say that nothing was done.
-            Ok(ticket.or(Err(Problem::Unavailable))?.attach(frame))
-        })
+    /// Whether a snapshot is to have short pages, so that it needs no room. That is so while others'
+    /// unsent snapshots fill the room, and for a join whoever has filled it.
+    pub fn is_crowded(&self, group: GroupId, reader: Reader, is_join: bool) -> bool {
+        (is_join || self.in_flight(Load::ReaderSnapshots(reader)) == 0)
+            && !self.full(&Load::of_snapshots(group, reader)).is_empty()
     }
 
     /// Counts a page or a listing until the transport has let go of it.

@@ -5,7 +5,7 @@ use futures::{StreamExt, stream};
 use guildhall_flow::Unavailable;
 use guildhall_host::Response;
 use guildhall_machine::history::ReadError;
-use guildhall_protocol::{DecodeError, Frame, Problem};
+use guildhall_protocol::{DecodeError, Frame, Overload, Problem, Status};
 
 /// The one frame that answers a request which goes no further: a redirect, refusal or problem.
 #[derive(Clone, Debug)]
@@ -54,4 +54,10 @@ pub fn one(frame: Bytes) -> Response {
 /// The response that `answer` resolves to.
 pub fn respond(answer: impl Future<Output = Answer> + Send + 'static) -> Response {
     stream::once(answer).flat_map(|answer| answer.unwrap_or_else(|reply| one(reply.0))).boxed()
+}
+
+/// `response` on a trunk, after the authority's `word` that it is overloaded, if there is one.
+pub fn after_word(word: Option<Overload>, response: Response) -> Response {
+    let Some(word) = word else { return response };
+    one(Frame::Status(Status::Overloaded(word)).to_bytes()).chain(response).boxed()
 }

@@ -6,12 +6,14 @@
 //! | `serving` | These parts together, and the tasks that end with them |
 //! | `admission`, `signatures` | Limits on work in progress, and signatures checked in batches |
 //! | `answer`, `versions` | How a call ends, and the peers that speak another version |
+//! | `egress` | The order in which users get the link |
 //! | `notice` | What a server tells its own home |
 
 #![allow(missing_docs, reason = "a part of guildhall-server, which may change in any release")]
 
 mod admission;
 mod answer;
+mod egress;
 mod notice;
 mod serving;
 mod signatures;
@@ -21,7 +23,8 @@ pub use admission::{
     Admission, COPY_PIECES_MAX, Load, PAGE_PART_BYTES, Reader, SNAPSHOT_PART_BYTES, Ticket,
     content_bytes, parts_of_text,
 };
-pub use answer::{Answer, Reply, bad_request, one, respond};
+pub use answer::{Answer, Reply, after_word, bad_request, one, respond};
+pub use egress::{Egress, Rank};
 pub use notice::Notice;
 pub use serving::Serving;
 pub use signatures::BATCH_CLAIMS;

@@ -18,6 +18,7 @@ pub struct Serving {
     pub signatures: Signatures,
     pub versions: Versions,
     pub fanout: Arc<Fanout>,
+    pub egress: Arc<crate::Egress>,
     /// Shared tasks run here even when a history thread starts them.
     live: Handle,
     stop: CancellationToken,
@@ -33,18 +34,20 @@ impl Serving {
             signatures: Signatures::default(),
             versions: Versions::new(),
             fanout: Arc::new(Fanout::new(live.metrics().num_workers())),
+            egress: Arc::default(),
             host,
             live,
             stop: CancellationToken::new(),
         })
     }
 
-    /// Starts those that check signatures and wake tails.
+    /// Starts those that check signatures, wake tails and share the link.
     pub fn start_tasks(&self) {
         for _ in 0..self.live.metrics().num_workers() {
             self.spawn(self.signatures.worker());
         }
         self.spawn(self.fanout.clone().run());
+        self.spawn(self.egress.clone().run());
     }
 
     /// Runs `task` on the live threads until it ends, or [`Self::end_tasks`].

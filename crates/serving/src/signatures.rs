@@ -1,11 +1,13 @@
 //! Checks the signatures of many requests together, which is two to three times cheaper.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
+use guildhall_flow::{FairQueue, Flow};
 use guildhall_protocol::{Claim, GroupId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
+use tokio::time::Instant;
 
 /// A batch stops growing at this size: about 2 ms of work, and little is gained beyond it.
 pub const BATCH_CLAIMS: usize = 128;
@@ -18,37 +20,24 @@ struct Job {
 /// Groups take turns, so that a storm in one does not hold up the others.
 #[derive(Default)]
 struct Queue {
-    jobs: BTreeMap<GroupId, VecDeque<Job>>,
-    turns: VecDeque<GroupId>,
+    jobs: FairQueue<GroupId, Job>,
     claims: usize,
+    /// How long the last checks took, with their waits.
+    lag: Duration,
 }
 
 impl Queue {
     fn push(&mut self, group: GroupId, job: Job) {
         self.claims += job.claims.len();
-        let jobs = self.jobs.entry(group).or_default();
-        if jobs.is_empty() {
-            self.turns.push_back(group);
-        }
-        jobs.push_back(job);
-    }
-
-    fn pop(&mut self) -> Option<Job> {
-        let group = self.turns.pop_front()?;
-        let jobs = self.jobs.get_mut(&group)?;
-        let job = jobs.pop_front().inspect(|job| self.claims -= job.claims.len());
-        match jobs.is_empty() {
-            true => drop(self.jobs.remove(&group)),
-            false => self.turns.push_back(group),
-        }
-        job
+        self.jobs.push(&Flow::of(group), job.claims.len() as u32, job);
     }
 
     fn take_batch(&mut self) -> Vec<Job> {
         let (mut batch, mut claims) = (Vec::new(), 0);
         while claims < BATCH_CLAIMS
-            && let Some(job) = self.pop()
+            && let Some((_, job)) = self.jobs.pop()
         {
+            self.claims -= job.claims.len();
             if !job.results.is_closed() {
                 claims += job.claims.len();
                 batch.push(job);
@@ -66,10 +55,10 @@ impl Signatures {
     /// Whether each of `claims` holds.
     pub async fn check(&self, group: GroupId, claims: Vec<Claim>) -> Vec<bool> {
         let (queue, arrived) = &*self.0;
-        let (results, checked) = oneshot::channel();
+        let ((results, checked), came) = (oneshot::channel(), Instant::now());
         let needs_worker = {
             let mut queue = queue.lock();
-            let was_empty = queue.turns.is_empty();
+            let was_empty = queue.jobs.is_empty();
             queue.push(group, Job { claims, results });
             was_empty || queue.claims >= BATCH_CLAIMS
         };
@@ -77,10 +66,19 @@ impl Signatures {
             arrived.notify_one();
         }
         match checked.await {
-            Ok(results) => results,
+            Ok(results) => {
+                let lag = &mut queue.lock().lag;
+                *lag = (*lag * 15 + came.elapsed()) / 16;
+                results
+            }
             // The workers stop only with the server.
             Err(_) => std::future::pending().await,
         }
+    }
+
+    /// How long a check has lately taken, which shows how busy the processors are.
+    pub fn lag(&self) -> Duration {
+        self.0.0.lock().lag
     }
 
     pub async fn holds(&self, group: GroupId, claim: Claim) -> bool {
@@ -102,7 +100,7 @@ impl Signatures {
                 tokio::task::yield_now().await;
                 let (batch, more) = {
                     let mut queue = queue.lock();
-                    (queue.take_batch(), !queue.turns.is_empty())
+                    (queue.take_batch(), !queue.jobs.is_empty())
                 };
                 if more {
                     arrived.notify_one();

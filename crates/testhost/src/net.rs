@@ -122,13 +122,20 @@ impl Process {
         if !allowed || call.body.len() > call.route.request_bytes_max() {
             return Err(NetError::Broken("the request was refused".into()));
         }
+        let (node, callee) = (self.node.clone(), call.address.clone());
+        let path = move || node.world.queued_round_trip(&callee, node.address());
+        let watched = path.clone();
+        let probe = Some(guildhall_host::Probe::new(move |slack| {
+            let path = watched()?;
+            let least = path.smoothed - path.queued.unwrap_or_default();
+            let due = tokio::time::sleep(least + slack);
+            Some(Box::pin(async move { (due.await, Some(path.queued? < slack)).1 }))
+        }));
         let incoming =
-            Incoming { origin: None, caller: self.key, route: call.route, body: call.body };
+            Incoming { origin: None, probe, caller: self.key, route: call.route, body: call.body };
         let is_read = call.lane == Lane::History || handler.is_read(&incoming);
         let mut response = handler.handle(incoming);
         if self.key != key {
-            let (node, callee) = (self.node.clone(), call.address.clone());
-            let path = move || node.world.queued_round_trip(&callee, node.address());
             response = pacer.pace(response, is_read, path);
         }
         let (sender, receiver) = mpsc::channel(WINDOW_CHUNKS);

@@ -72,6 +72,15 @@ impl Up {
         Some(Duration::from_millis((*time_left_ms).into()))
     }
 
+    /// The group that it waits for, if it is a user's.
+    pub fn group(&self) -> Option<GroupId> {
+        match self {
+            Self::Pass { request, .. } => request.request.awaited_group(),
+            Self::Backfill { group, .. } => Some(*group),
+            _ => None,
+        }
+    }
+
     /// The same call, once it has `waited` so long.
     pub fn after(&self, waited: Duration) -> Self {
         let mut up = self.clone();
@@ -82,26 +91,33 @@ impl Up {
     }
 }
 
-/// How a call waits at the home, and which connection carries it.
+/// How a call waits at the home, and which connection carries it. A group has places for each class,
+/// at which users take turns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Class {
-    /// Writes, spot checks and backfills, which take turns by user.
-    Live(PublicKey),
-    /// Joins, which take turns with those, and keep to the trunk's replica longer.
+    /// Writes.
+    Write(PublicKey),
+    /// Joins, which keep to the trunk's replica longer.
     Join(PublicKey),
-    /// Pages and listings, which take turns apart from those.
+    /// Pages and listings.
     History(PublicKey),
     /// The trunk's own calls, which never wait, and orders to hand off, which wait only for each other.
     Control,
-    /// Opens that join nothing. They go as joins do, but take turns apart from them.
+    /// Opens that join nothing. They go as joins do.
     Resume(PublicKey),
+    /// Spot checks and backfills. They go as writes do.
+    Check(PublicKey),
 }
 
 impl Class {
     /// Whose turn it takes. The trunk's own calls are nobody's.
     pub fn user(self) -> PublicKey {
         match self {
-            Self::Live(user) | Self::Join(user) | Self::History(user) | Self::Resume(user) => user,
+            Self::Write(user)
+            | Self::Check(user)
+            | Self::Join(user)
+            | Self::History(user)
+            | Self::Resume(user) => user,
             Self::Control => PublicKey::ZERO,
         }
     }

@@ -65,6 +65,8 @@ pub struct Held {
     pub streams: BTreeMap<StreamId, HeldStream>,
     /// The digest of what was last stapled to an open that wanted the same.
     pub staples: Option<Hash>,
+    /// The home has no room for a large snapshot, so its pages are to stop short.
+    pub wants_short: bool,
 }
 
 /// See [`Kept`].

@@ -1,4 +1,5 @@
 import { Lie } from "../lie.js";
+import { Crowded } from "../net/transport.js";
 import type { Failure } from "../routing/step.js";
 import type { Addressed } from "../wire/entries.js";
 import type { Block, Problem, Quota, Refusal } from "../wire/frames.js";
@@ -250,6 +251,7 @@ export function failureOf(errors: readonly Error[]): Failure {
     (it instanceof Refused && it.refusal === "WrongHome");
   if (causes(errors).some(isFalse)) return "Lied";
   if (cause instanceof Declined && cause.problem.kind === "Busy") return { Busy: cause.problem.retry_after_ms };
+  if (causes(errors).some((it) => it instanceof Crowded)) return "Crowded";
   if (cause instanceof Behind || isDeclined(cause, "UnknownGroup")) return "Behind";
   if (cause instanceof Incompatible || (cause instanceof Declined && !isDeclined(cause, "Unavailable")))
     return "Declined";

@@ -3,7 +3,8 @@
 import type { Lane } from "../net/transport.js";
 import type { Purpose } from "../routing/sources.js";
 import type { Failure, Kind, News, Way } from "../routing/step.js";
-import type { Frame } from "../wire/frames.js";
+import { isOverloaded } from "../verify/statement.js";
+import type { Frame, Overload } from "../wire/frames.js";
 import type { Request } from "../wire/requests.js";
 import type { Key } from "../wire/state.js";
 import { CallFailed, failureOf, Unreachable } from "./errors.js";
@@ -30,6 +31,8 @@ export interface Terms {
   troubled?(): void;
   /** Told of the bytes that arrive for it. */
   heard?(bytes: number): void;
+  /** Told that a join has taken effect, whose snapshot is still to come. */
+  joined?(): void;
 }
 
 /** An answer. Its call stays open until `hangUp` or `end`. */
@@ -114,6 +117,7 @@ export class Exchange<T> {
           terms.heard?.(bytes);
           this.tell(way, { Heard: bytes });
         },
+        inLine: () => way === "Direct" && this.tell(way, "Overloaded"),
         silent: () => {
           terms.troubled?.();
           this.tell(way, "Silent");
@@ -193,14 +197,22 @@ export class Exchange<T> {
     const { router } = this;
     if (way === "Direct") return false;
     if (frame.kind === "Status") {
-      const isDown = frame.value.kind !== "Waiting" && frame.value.kind !== "Idle";
+      const isDown = !["Waiting", "Idle", "Overloaded", "Congested"].includes(frame.value.kind);
+      if (frame.value.kind === "Overloaded" && this.isExcusedBy(frame.value.value)) this.tell(way, "Overloaded");
       if (isDown && !this.isAnswered) this.terms.troubled?.();
       if (isDown) this.errors.Home = [new CallFailed(address, "it cannot reach the group's authority")];
       // For a client that can call no address of the authority, the home is still the best place to wait.
       const isConfined = router.directory.usable && !router.authority;
-      if (frame.value.kind === "CutOff" && !isConfined) this.fail(way, this.errors.Home, "CutOff");
+      if (["CutOff", "Congested"].includes(frame.value.kind) && !isConfined) this.fail(way, this.errors.Home, "CutOff");
     }
     return router.errands.heed(frame, address);
+  }
+
+  /** Nothing excuses a spot check, which is how a home that holds commits back is found out. */
+  private isExcusedBy(word: Overload): boolean {
+    const [{ directory, guessTime }, { purpose }] = [this.router, this.terms];
+    const isCheck = purpose === "Check" || purpose === "FirstCheck";
+    return !isCheck && !this.isAnswered && !!directory.chain && isOverloaded(directory.chain, word, guessTime());
   }
 
   private fail(way: Way, errors: readonly Error[], failure: Failure = failureOf(errors)): void {

@@ -69,7 +69,12 @@ export class Group extends OwnerCalls {
     const directory = new Directory(user, id, (tenure) => servedAfter(this.parts, tenure).length > 0);
     directory.expect(0, hints);
     directory.want(link);
-    const router = new GroupRouter(user, directory, (via, timeLeftMs) => requester.askTime(via, timeLeftMs));
+    const router = new GroupRouter(
+      user,
+      directory,
+      (via, timeLeftMs) => requester.askTime(via, timeLeftMs),
+      (): number => requester.time.guess(),
+    );
     const requester: Requester = new Requester(user, directory, router);
     const cursors = new GroupCursors();
     const write = () => {

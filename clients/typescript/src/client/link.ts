@@ -1,7 +1,7 @@
 // Calls to a server, by way of whichever of its replicas works.
 
 import { concatBytes } from "@noble/hashes/utils.js";
-import { type Call, type Lane, type Server, type Transport, TransportClosed } from "../net/transport.js";
+import { type Call, Crowded, type Lane, type Server, type Transport, TransportClosed } from "../net/transport.js";
 import type { Outcome } from "../routing/step.js";
 import { LIMITS } from "../rules/limits.js";
 import { bytes, encode, pair, u8 } from "../wire/bcs.js";
@@ -11,7 +11,7 @@ import { type Key, WIRE_VERSION } from "../wire/state.js";
 import { STAPLES_ADDITION, Wanted } from "../wire/vouches.js";
 import { CallFailed, errorOf, isDeclined, Unreachable } from "./errors.js";
 import { type Connection, type Listener, Path, ReplicaCall, SILENCE_MS } from "./replica-call.js";
-import { backoffMs, race, untilLate } from "./timing.js";
+import { backoffMs, race, sleep, untilLate } from "./timing.js";
 
 /** An upload shows no progress, so it is given 128 kbit/s. Writes go beyond a few seconds of that only on a faster link. */
 const UPLOAD = { bytesPerSecond: 16_000, mostSeconds: 4 };
@@ -27,6 +27,8 @@ export interface CallOptions extends Listener {
   readonly wanted?: Wanted | null;
   /** No replica has given a sign of life for longer than a failover takes. The call goes on. */
   silent?(): void;
+  /** The call waits in a replica's line. This is repeated for as long as it does. */
+  inLine?(): void;
 }
 
 /** Ends a call that has not failed, because a better way is known. */
@@ -106,8 +108,19 @@ export class Link {
         options.silent?.();
       }
     };
+    const watchLine = async (signal: AbortSignal): Promise<never> => {
+      const isInLine = ({ address }: ReplicaCall) => (this.transport.inLineUntil?.(this.server, address) ?? 0) > 0;
+      for (;;) {
+        await sleep(2 * LIMITS.statusPeriodMs, signal);
+        if ([...running].some(isInLine)) options.inLine?.();
+      }
+    };
     try {
-      const tasks = (signal: AbortSignal) => [this.ask(body, running, options, signal), watch(signal)];
+      const tasks = (signal: AbortSignal) => [
+        this.ask(body, running, options, signal),
+        watch(signal),
+        watchLine(signal),
+      ];
       return (await race(tasks, Infinity, options.signal)) as Connection;
     } finally {
       for (const call of running) {
@@ -154,7 +167,8 @@ export class Link {
         if (!(outcome instanceof CallFailed)) return this.win(outcome, running);
         this.avoid(done.address);
         failed.set(done.address, outcome);
-        if ((isErrand && outcome.wasHeard) || outcome.cause instanceof TransportClosed)
+        const isCrowded = outcome.cause instanceof Crowded && running.size === 0;
+        if ((isErrand && outcome.wasHeard) || isCrowded || outcome.cause instanceof TransportClosed)
           throw new Unreachable([...failed.values()]);
       } else if (address !== undefined) {
         [newest.isLate, silences] = [true, silences + 1];

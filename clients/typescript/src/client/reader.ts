@@ -24,7 +24,7 @@ import type { Ask, MapName, Operation, Window } from "../wire/requests.js";
 import { type Hash, type Key, type Member, ZERO } from "../wire/state.js";
 import { admitterTo } from "./admissions.js";
 import { GroupCursors } from "./cursors.js";
-import { CallFailed, Forked, Refused, Unreachable } from "./errors.js";
+import { CallFailed, Forked, PartlyDone, Refused, Unreachable } from "./errors.js";
 import type { Terms, Won } from "./exchange.js";
 import { furthest } from "./ledger.js";
 import { type Overlap, pagesOf } from "./pages.js";
@@ -185,7 +185,13 @@ export class GroupReader {
     terms: Terms,
     refused: readonly Hash[] = [],
   ): Promise<Won<Reply<Snapshot>>> {
-    const won = await this.snapshotOf(opening, terms);
+    let isIn = false;
+    const joined = () => {
+      isIn = true;
+    };
+    const won = await this.snapshotOf(opening, { ...terms, joined }).catch((error: unknown) => {
+      throw isIn && error instanceof Unreachable ? new PartlyDone(error) : error;
+    });
     const { answer, breaks } = won.value;
     const [wide] = answer.streams;
     // A join that this request has made can be only as late as its answer.

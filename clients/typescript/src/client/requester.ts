@@ -9,7 +9,7 @@ import { LIMITS } from "../rules/limits.js";
 import { firstAlone, Sealer } from "../rules/ordered.js";
 import { positionIn } from "../rules/positions.js";
 import type { Chain } from "../verify/chain.js";
-import { type Answer, verifyHeads, verifyReceipts, verifyVerdict } from "../verify/statement.js";
+import { type Answer, isJoinedAlone, verifyHeads, verifyReceipts, verifyVerdict } from "../verify/statement.js";
 import { type Addressed, type Content, NO_ANNEX } from "../wire/entries.js";
 import { type Frame, type Refusal, refusalOf, toldNumber, toldTurn } from "../wire/frames.js";
 import type { HomeProof } from "../wire/keys.js";
@@ -17,7 +17,7 @@ import type { Hint } from "../wire/records.js";
 import type { Ask, Operation, Relayed, Submit } from "../wire/requests.js";
 import type { Hash, Key } from "../wire/state.js";
 import type { Directory, User } from "./directory.js";
-import { Behind, Refused } from "./errors.js";
+import { Behind, Declined, Refused } from "./errors.js";
 import type { Attempt, Terms, Won } from "./exchange.js";
 import { Ledger } from "./ledger.js";
 import { unlessProblem } from "./link.js";
@@ -127,6 +127,10 @@ export class Requester {
         return {
           request,
           async verify(chain, frame) {
+            if (isJoinedAlone(chain, ask, frame)) {
+              terms.joined?.();
+              throw new Declined({ kind: "Busy", retry_after_ms: 0 });
+            }
             if (frame.kind !== "Verdicts" || frame.value.value.verdicts[0]?.kind !== "Refused") {
               const value = await verify(chain, ask, frame);
               return { statement: value.statement, value };

@@ -27,6 +27,7 @@ export class GroupRouter {
     readonly user: User,
     readonly directory: Directory,
     readonly askTime: Attempt<unknown>,
+    readonly guessTime: () => number,
   ) {
     this.id = user.dispatcher.add(this);
     this.errands = new Errands(this);

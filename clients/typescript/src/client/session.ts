@@ -553,7 +553,8 @@ export class Follower {
       if (frame.kind === "Chain") directory.learn(frame.value);
       // No tail crosses a loss.
       if (this.breaks !== directory.breaks) return;
-      if (frame.kind === "Status") yield* this.setUpstreamDown(!["Waiting", "Idle"].includes(frame.value.kind));
+      if (frame.kind === "Status")
+        yield* this.setUpstreamDown(!["Waiting", "Idle", "Overloaded", "Congested"].includes(frame.value.kind));
       if (frame.kind === "Offers") this.offers.announce();
       yield* this.announce();
       if (frame.kind === "Chain" || frame.kind === "Status" || frame.kind === "Offers") continue;

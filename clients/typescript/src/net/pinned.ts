@@ -7,12 +7,12 @@ import * as tls from "node:tls";
 import { sleep } from "../client/timing.js";
 import { splitAddress } from "../rules/link.js";
 import { dial } from "./dial.js";
-import { CALL_PATH, type Call, type Server, type Transport, TransportClosed } from "./transport.js";
+import { CALL_PATH, type Call, Crowded, type Server, type Transport, TransportClosed } from "./transport.js";
 
 const ED25519_SPKI_PREFIX = "302a300506032b6570032100";
 const CONNECT_LIMIT_MS = 5000;
-/** A busy server says "wait" by sending the first bytes of its handshake singly, each within so long of the last. */
-const WAIT = { bytes: 4, ms: 6500 };
+/** A busy server says "wait" by sending the first bytes of its handshake singly. What each promises doubles. */
+const WAIT = { bytes: 4, firstMs: 5000, marginMs: 1500 };
 /** A caller who was turned away is to be in within 5 s of when there is room. A fifth is left for the try. */
 const STAY_AWAY_MS = 4000;
 const PING_LIMIT_MS = 5000;
@@ -37,7 +37,7 @@ class Line {
   until(): number {
     const bytes = this.socket?.bytesRead ?? 0;
     if (bytes !== this.last.bytes) this.last = { bytes, at: performance.now() };
-    return bytes > 0 && bytes <= WAIT.bytes ? this.last.at + WAIT.ms : 0;
+    return bytes > 0 && bytes <= WAIT.bytes ? this.last.at + WAIT.firstMs * 2 ** (bytes - 1) + WAIT.marginMs : 0;
   }
 }
 
@@ -171,9 +171,10 @@ async function connect({ server, address, lane, connected }: Call, closing: Abor
     return made;
   } catch (error) {
     // It has too many callers, and a crowd that dialled again at once would leave it no time for anything else.
-    if (line.socket?.bytesRead === WAIT.bytes) await sleep(STAY_AWAY_MS, signal);
+    const isCrowded = line.socket?.bytesRead === WAIT.bytes;
+    if (isCrowded) await sleep(STAY_AWAY_MS, signal);
     closing.abort();
-    throw error;
+    throw isCrowded ? new Crowded() : error;
   } finally {
     clearInterval(limit);
     line.socket = null;

@@ -30,6 +30,13 @@ export interface Call {
 /** The application has closed the transport under a call, so no other replica is tried in its place. */
 export class TransportClosed extends Error {}
 
+/** A server has turned the connection away. A crowd that went on to its other replicas would make three calls of one. */
+export class Crowded extends Error {
+  constructor() {
+    super("the server has too many callers");
+  }
+}
+
 /** Carries bytes to a server and back. */
 export interface Transport {
   /** Those of the server's addresses that this transport can call. */

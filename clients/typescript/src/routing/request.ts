@@ -1,9 +1,17 @@
 // One request or tail, as the router sees it. A moment that never comes is `Infinity`.
 
-import { errandLimit, FAILOVER, GRACE_MAX, type Kind, PAUSE_MAX, SPREAD, type Step, type Way } from "./step.js";
+import {
+  errandLimit,
+  FAILOVER,
+  GRACE_MAX,
+  HOLD_MAX,
+  type Kind,
+  PAUSE_MAX,
+  SPREAD,
+  type Step,
+  type Way,
+} from "./step.js";
 
-/** A longer time limit does not make a user wait for one server any longer. */
-const HOLD_MAX = 60_000;
 /** A reply that comes at this pace, 32 kbit/s, uses up none of its request's time. */
 const BYTES_PER_MS = 4;
 /** Bytes that have earned this much are more than statuses. */
@@ -29,6 +37,8 @@ export class Request {
   hope = 0;
   /** How often it has been told `Busy`. */
   refusals = 0;
+  /** Until then, the home is known to wait for an overloaded authority. */
+  excusedUntil = 0;
   private readonly began: number;
   private earned = 0;
   /** How long after a probe the home is left. */
@@ -90,6 +100,15 @@ export class Request {
     [this.earned, this.silentAt] = [this.earned + time, Infinity];
     // A home that holds a request could otherwise end each search with a status.
     this.isLost &&= this.way === "Home";
+  }
+
+  /** Going direct would gain nothing before `until`, and cost the authority a handshake. */
+  excuse(until: number): void {
+    [this.excusedUntil, this.heldAt, this.leaveAt] = [
+      until,
+      Math.max(this.heldAt, until),
+      Math.max(this.leaveAt, until),
+    ];
   }
 
   fallSilent(step: Step): void {

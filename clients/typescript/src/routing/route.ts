@@ -2,10 +2,12 @@
 
 import type { Request } from "./request.js";
 import {
+  EXCUSE,
   errandLimit,
   FAILOVER,
   type Failure,
   GRACE_MAX,
+  HOLD_MAX,
   type Outcome,
   PAUSE_MAX,
   PROBE_GAP,
@@ -60,6 +62,12 @@ export class Route {
   homeMayHelp = false;
   /** A request has no way but direct, and is not getting through. */
   isStuck = false;
+  /** How often in a row the authority has turned a call away, and when the next may go. */
+  private crowded = { count: 0, due: 0 };
+  /** A search has found the authority, or no other, since a call was last answered. */
+  private hasSearched = false;
+  /** When the authority was first said to be overloaded, unless a call has been answered since. */
+  private excusedSince: number | null = null;
   private isConnected = false;
   /** The group has left an authority that failed a probe, and the home has not answered since. */
   private hasOutrunHome = false;
@@ -72,20 +80,40 @@ export class Route {
     [request.way, request.state, request.at, request.isLost] = [way, "Open", step.now, false];
     [request.heldAt, request.silentAt, request.leaveAt, this.failures] = [Infinity, Infinity, Infinity, 0];
     if (way === "Home") [this.probes, this.vouched.count] = [{ failed: 0, silentDue: 0, heldDue: 0 }, 0];
+    [this.hasSearched, this.excusedSince] = [false, null];
+    if (way === "Direct") this.crowded = { count: 0, due: 0 };
     this.hasOutrunHome &&= way !== "Home";
     if (!this.all.some(({ isLost }) => isLost)) this.restartSearch(step);
+  }
+
+  overloaded(step: Step, request: Request): void {
+    this.excusedSince ??= step.now;
+    // A line is unsigned, and may be a former authority's.
+    const isBelieved = request.way === "Home" || this.hasSearched;
+    if (isBelieved && step.now < this.excusedSince + HOLD_MAX) request.excuse(step.now + EXCUSE);
   }
 
   fail(step: Step, id: number, request: Request, failure: Failure): void {
     const { way, state, at, pauseMax } = request;
     let due = step.now;
-    if (typeof failure === "object")
-      due = step.afterBackoff(++request.refusals, pauseMax) + Math.min(failure.Busy, PAUSE_MAX);
-    else if (failure === "Declined" || failure === "Lied") request.barred.add(way);
+    if (typeof failure === "object") {
+      const isExcused = way === "Home" && step.now < request.excusedUntil;
+      due = step.afterBackoff(++request.refusals, pauseMax) + Math.min(failure.Busy, (isExcused ? 2 : 1) * PAUSE_MAX);
+      if (isExcused) {
+        // The next try has the time to bring a new word, or the answer.
+        request.excuse(due + errandLimit(0));
+        request.excusedUntil = 0;
+      }
+    } else if (failure === "Crowded" && way === "Direct") {
+      // A crowd that came back sooner would leave the authority no time for those whom it has let in.
+      const gap = 4000 << Math.min(this.crowded.count, 3);
+      if (step.now >= this.crowded.due)
+        this.crowded = { count: this.crowded.count + 1, due: step.after([gap, 2 * gap]) };
+    } else if (failure === "Declined" || failure === "Lied") request.barred.add(way);
     else if (failure === "Disowned") request.barred.add("Home").add("Direct");
     else due = step.afterBackoff(++this.failures, pauseMax);
     [request.state, request.at, request.silentAt] = ["Due", due, Infinity];
-    if (typeof failure === "object" || failure === "Unavailable") request.hope = due;
+    if (typeof failure === "object" || failure === "Unavailable" || failure === "Crowded") request.hope = due;
     else if (way === "Direct") request.isLost = true;
     // A home holds requests through the authority's outages, so this one is its own.
     if (way === "Home" && failure === "Unavailable") {
@@ -120,6 +148,7 @@ export class Route {
     // What the home itself has said is no reason to doubt it sooner.
     if (this.errand === "Search") this.probes = { failed: 0, silentDue: 0, heldDue: 0 };
     [this.isLocated, this.failures] = [isLocated, 0];
+    [this.hasSearched, this.crowded] = [this.errand === "Search", { count: 0, due: 0 }];
     this.restartSearch(step);
   }
 
@@ -146,6 +175,7 @@ export class Route {
     search.hasHope ||= outcome === "Waiting" || outcome === "Silent";
     search.source = isLast ? 0 : search.source + 1;
     if (!isLast) return;
+    this.hasSearched = true;
     const gap = 500 << Math.min(search.rounds++, 5);
     search.due = this.isLocated ? step.after([gap, 2 * gap]) : step.afterBackoff(search.rounds);
     for (const request of this.all) {
@@ -176,13 +206,17 @@ export class Route {
       const way = request.kind === "Direct" || request.barred.has("Home") ? "Direct" : usual;
       if (way !== request.way) request.turn(step, way);
       if (request.state === "Due") {
+        // All requests share the wait, or each new one would dial at once.
+        const isCrowded = way === "Direct" && step.now < this.crowded.due;
+        const due = isCrowded ? Math.max(request.at, this.crowded.due) : request.at;
+        if (isCrowded && this.hasSearched) request.excuse(due + EXCUSE);
         const spread = request.kind === "Reopen" ? SPREAD.tail : SPREAD.request;
         const turn = typeof left?.cause === "object" ? left.cause.now + share(spread, left.cause.random) : 0;
         const isBlocked = way === "Direct" && (!this.isLocated || request.barred.has(way));
         const isItsTurn = step.hasCome(turn);
         request.hope = Math.max(request.hope, turn);
         request.isLost ||= isBlocked && isItsTurn;
-        if (!isBlocked && isItsTurn && step.hasCome(request.at)) {
+        if (!isBlocked && isItsTurn && step.hasCome(due)) {
           request.state = "Sent";
           this.isConnected ||= way === "Direct";
           step.decide({ type: "Send", request: id, way });

@@ -72,10 +72,14 @@ export class Router {
       [route.detour, this.away] = [afterAnswer(route.detour, way), afterAnswer(this.away, way)];
     } else if (request?.way !== way || request.state === "Due") return;
     else if (news === "Silent") request.fallSilent(step);
-    else if ("Heard" in news) request.hear(step.now, news.Heard);
+    else if (news === "Overloaded") {
+      // The home's trunk is open, and has room for orders.
+      if (way === "Direct" && this.hasHome && request.kind === "Direct") request.kind = "Plain";
+      route.overloaded(step, request);
+    } else if ("Heard" in news) request.hear(step.now, news.Heard);
     else {
       route.fail(step, id, request, news.Failed);
-      if (way === "Home" && news.Failed === "Unreachable") this.leave(step, step);
+      if (way === "Home" && (news.Failed === "Unreachable" || news.Failed === "Crowded")) this.leave(step, step);
     }
   }
 

@@ -6,14 +6,15 @@ export type Way = "Home" | "Direct";
  * avoids the home while it can.
  */
 export type Kind = "Plain" | "Gap" | "Reopen" | "Direct";
-/** `Unreachable`: no replica took a connection. `Behind`: it lacks part of the chain. `Declined`: its own no. */
+/** `Unreachable`: no replica took a connection. `Crowded`: one turned it away.
+ * `Behind`: it lacks part of the chain. `Declined`: its own no. */
 export type Failure =
-  { Busy: number } | "Unavailable" | "Unreachable" | "Behind" | "CutOff" | "Declined" | "Lied" | "Disowned";
+  { Busy: number } | "Unavailable" | "Unreachable" | "Crowded" | "Behind" | "CutOff" | "Declined" | "Lied" | "Disowned";
 /** Of a probe, a check or a call to a source. */
 export type Outcome = "Answered" | "Waiting" | "Silent" | "Failed";
 
 /** Of a call. An answered request is an open tail until its `End`. Of a way that it has left, only an answer counts. */
-export type News = "Silent" | { Heard: number } | { Failed: Failure } | "Answered";
+export type News = "Silent" | { Heard: number } | { Failed: Failure } | "Answered" | "Overloaded";
 
 /** What has happened to one group. It is not located until it has `Moved`. */
 export type Event =
@@ -50,6 +51,10 @@ export const PROBE_GAP: Span = [60_000, 120_000];
 export const PAUSE_MAX = 5000;
 /** How long a home that cannot answer is given to elect a leader. */
 export const FAILOVER: Span = [1500, 2000];
+/** A longer time limit does not make a user wait for one server any longer. */
+export const HOLD_MAX = 60_000;
+/** How long the authority's word that it is overloaded excuses a home. */
+export const EXCUSE = 5000;
 /** The most that a home is given to answer once the authority is known to be up. */
 export const GRACE_MAX = 5000;
 

@@ -5,7 +5,7 @@ import { signedBy } from "../rules/keys.js";
 import { positionIn } from "../rules/positions.js";
 import { headNamedBy } from "../rules/tip.js";
 import type { Head, Header } from "../wire/entries.js";
-import { type Frame, type Refusal, refusalOf, type Statement, type Verdict } from "../wire/frames.js";
+import { type Frame, type Overload, type Refusal, refusalOf, type Statement, type Verdict } from "../wire/frames.js";
 import type { Ask, Operation, Submit } from "../wire/requests.js";
 import { type Hash, type Signed, ZERO } from "../wire/state.js";
 import type { Chain } from "./chain.js";
@@ -40,6 +40,30 @@ export function verifyAnswers(chain: Chain, request: Hash, claimed: Signed<State
   const statement = verifySigned(chain, claimed);
   check(statement.value.request === request, "OtherRequest");
   return statement;
+}
+
+/** For how many seconds the authority's word that it is overloaded counts. */
+const OVERLOAD_TERM_S = 5;
+
+/** Whether the current tenure has said, at about the time `now`, that it is overloaded. */
+export function isOverloaded(chain: Chain, { tenure, time, signature }: Overload, now: number): boolean {
+  const value: Statement = {
+    group: chain.group,
+    tenure,
+    time,
+    request: null,
+    heads: [],
+    verdicts: [{ kind: "Overloaded" }],
+  };
+  const isFresh = tenure === chain.current.number && Math.abs(time - now) <= OVERLOAD_TERM_S;
+  return isFresh && signedBy(chain.current.key, hash.statement, { value, signature });
+}
+
+/** Whether `frame` is the statement of a snapshot that had no room, after a join of `ask` that took effect. */
+export function isJoinedAlone(chain: Chain, ask: Ask, frame: Frame): boolean {
+  if (frame.kind !== "Verdicts" || !frame.value.value.verdicts.some(({ kind }) => kind === "Joined")) return false;
+  verifyAnswers(chain, hash.ask(ask), frame.value);
+  return true;
 }
 
 export function verifyReceipts(

@@ -20,7 +20,20 @@ import {
 import { Entry, Head, Header, Opening } from "./entries.js";
 import { SealedMarkers, Vault } from "./keys.js";
 import { ChainPart, Hint } from "./records.js";
-import { Channel, Hash, Invite, Key, Member, RootChange, Roots, Salt, Settings, signed, token } from "./state.js";
+import {
+  Channel,
+  Hash,
+  Invite,
+  Key,
+  Member,
+  RootChange,
+  Roots,
+  Salt,
+  Settings,
+  Signature,
+  signed,
+  token,
+} from "./state.js";
 
 export const Refusal = choice(
   "NoAccess",
@@ -122,6 +135,7 @@ export const Verdict = variants({
   Returns: { value: list(pair(Hash, u64), 2048) },
   Own: { value: list(pair(u64, Hash), 1024) },
   Current: {},
+  Overloaded: {},
 });
 export type Verdict = Infer<typeof Verdict>;
 
@@ -216,8 +230,20 @@ export type Problem = Infer<typeof Problem>;
 export const Attestation = struct({ server: Key, nonce: Salt });
 export type Attestation = Infer<typeof Attestation>;
 
-/** A server's unsigned word that it is still there. */
-export const Status = variants({ Waiting: {}, Idle: {}, UpstreamDown: {}, Check: { value: Attestation }, CutOff: {} });
+/** The authority's word that a group's opens are waiting. It is a statement, without what its reader knows. */
+export const Overload = struct({ tenure: u32, time: u32, signature: Signature });
+export type Overload = Infer<typeof Overload>;
+
+/** A server's word that it is still there. */
+export const Status = variants({
+  Waiting: {},
+  Idle: {},
+  UpstreamDown: {},
+  Check: { value: Attestation },
+  CutOff: {},
+  Overloaded: { value: Overload },
+  Congested: {},
+});
 export type Status = Infer<typeof Status>;
 
 /** Bytes that only one key can have packed, and only one other can open. */

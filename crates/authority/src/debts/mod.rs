@@ -17,7 +17,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use guildhall_flow::{Quotas, SWEEP_PERIOD, backoff};
+use guildhall_flow::{SWEEP_PERIOD, Scheduler, backoff};
 use guildhall_host::Task;
 use guildhall_machine::TenureId;
 use guildhall_protocol::Hint;
@@ -85,7 +85,7 @@ async fn lead(authority: Arc<Authority>, shard: Shard) {
         ticks
     });
     let (replica, places) =
-        (&authority.replica, Quotas::new(CREDITORS_AT_ONCE, GROUPS_CREDITORS_AT_ONCE));
+        (&authority.replica, Scheduler::with_quota(CREDITORS_AT_ONCE, GROUPS_CREDITORS_AT_ONCE));
     unannounced.look(replica, &shard.view().directory);
     let play = async |round: Round<Debt>| {
         let (host, creditor) = (&replica.host, &round.line.creditor);

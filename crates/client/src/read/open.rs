@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use guildhall_protocol::limits::{MESSAGE_BYTES_MAX, SNAPSHOT_STREAMS_MAX};
 use guildhall_protocol::verify::{Commit, VerifiedSnapshot, VerifiedStream, Verifier};
 use guildhall_protocol::{
-    Addressed, Ask, Content, Frame, Modes, Open, Operation, PublicKey, Refusal, Request, SecretKey,
-    StreamId, TailMode, Want, Window, index_of,
+    Addressed, Ask, Content, Frame, Modes, Open, Operation, Problem, PublicKey, Refusal, Request,
+    SecretKey, StreamId, TailMode, Want, Window, index_of,
 };
 
 use crate::ask::{Asker, LIFETIME_S, is_correction};
@@ -35,6 +35,8 @@ pub(crate) struct Opener {
     pub windows: BTreeMap<StreamId, Window>,
     /// Whether those are left out of the request.
     is_bare: bool,
+    /// The authority has signed that one of the joins took effect.
+    has_joined: bool,
     /// The group's count of bytes in long replies, when this was first sent.
     heard_before: Option<u64>,
     tail: Option<TailMode>,
@@ -89,6 +91,7 @@ impl Opener {
             invites,
             windows,
             is_bare,
+            has_joined: false,
             heard_before: None,
             tail,
             channels: Some(modes.channels.clone()),
@@ -188,7 +191,12 @@ impl Opener {
     }
 
     pub async fn run(mut self, group: Group) -> Result<Opened, Error> {
-        let (mut snapshot, connection) = self.snapshot_in_time(&group).await?;
+        let (mut snapshot, connection) = match self.snapshot_in_time(&group).await {
+            Err(error) if self.has_joined && error.is_passing() => {
+                return Err(Error::PartlyDone { cause: error.into() });
+            }
+            answered => answered?,
+        };
         group.hasten_outbox();
         group.reader().tell_inboxes();
         let mut pages = Vec::with_capacity(snapshot.streams().len());
@@ -327,6 +335,13 @@ impl Question for Opener {
         let Operation::Open(Open { joins: sent, .. }) = &ask.operation else {
             unreachable!("it was made as an open")
         };
+        if let Frame::Verdicts(signed) = &frame
+            && signed.value.has_joined()
+        {
+            verifier.joined(&ask, signed)?;
+            self.has_joined = true;
+            return Err(Fault::Problem(Problem::Busy { retry_after_ms: 0 }).into());
+        }
         let Frame::Snapshot { statement, streams } = frame else {
             let time = if let Frame::Verdicts(signed) = &frame { signed.value.time } else { 0 };
             let setback = self.asker.other(group, verifier, &ask, frame);

@@ -34,6 +34,8 @@ pub(crate) enum Failure {
     Unavailable,
     /// No replica took a connection.
     Unreachable,
+    /// One turned the connection away, since it has too many callers.
+    Crowded,
     /// The server knows less of the chain than is needed.
     Behind,
     /// The home says that it alone cannot reach the authority.
@@ -70,6 +72,8 @@ pub(crate) enum News {
     Failed(Failure),
     /// Until its end, the request is now an open tail.
     Answered,
+    /// The home has shown the authority's fresh word that it is overloaded. Or a direct call waits in line.
+    Overloaded,
 }
 
 /// What has happened to one group.

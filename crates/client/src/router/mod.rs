@@ -85,9 +85,23 @@ impl Router {
                 match news {
                     News::Failed(failure) => route.fail(step, id, failure),
                     News::Heard(bytes) => request.hear(step.now, bytes),
+                    News::Overloaded => {
+                        // The home's trunk is open, and has room for orders.
+                        if way == Way::Direct && self.has_home && request.kind == Kind::Direct {
+                            request.kind = Kind::Plain;
+                        }
+                        let since = *route.excused_since.get_or_insert(step.now);
+                        // A line is unsigned, and may be a former authority's.
+                        let is_believed = way == Way::Home || route.has_searched;
+                        if is_believed && step.now < since + HOLD_MAX {
+                            request.excuse(step.now + EXCUSE);
+                        }
+                    }
                     _ => request.fall_silent(step),
                 }
-                if (way, news) == (Way::Home, News::Failed(Failure::Unreachable)) {
+                if way == Way::Home
+                    && matches!(news, News::Failed(Failure::Unreachable | Failure::Crowded))
+                {
                     self.leave(step, Cause::Crowd(step.now, step.random));
                 }
             }

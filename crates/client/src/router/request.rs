@@ -38,6 +38,8 @@ pub(super) struct Request {
     pub hope: Ms,
     /// How often it has been told `Busy`.
     pub refusals: u32,
+    /// Until then, the home is known to wait for an overloaded authority.
+    pub excused_until: Ms,
 }
 
 impl Request {
@@ -58,6 +60,7 @@ impl Request {
             barred: Vec::new(),
             hope: due,
             refusals: 0,
+            excused_until: 0,
         };
         request.turn(step, way, due);
         request
@@ -126,6 +129,12 @@ impl Request {
         }
         let held_at = self.held_at.iter_mut().filter(|at| self.way == Way::Direct || **at > now);
         held_at.chain(&mut self.leave_at).for_each(|at| *at += time);
+    }
+
+    /// Going direct would gain nothing before `until`, and cost the authority a handshake.
+    pub fn excuse(&mut self, until: Ms) {
+        self.excused_until = until;
+        self.held_at.iter_mut().chain(&mut self.leave_at).for_each(|at| *at = until.max(*at));
     }
 
     pub fn fall_silent(&mut self, step: &Step) {

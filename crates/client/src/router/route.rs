@@ -81,6 +81,12 @@ pub(super) struct Route {
     has_outrun_home: bool,
     /// Signatures fetched for the home, and the earliest next.
     pub vouched: (u32, Ms),
+    /// How often in a row the authority has turned a call away, and when the next may go.
+    crowded: (u32, Ms),
+    /// A search has found the authority, or no other, since a call was last answered.
+    pub has_searched: bool,
+    /// When the authority was first said to be overloaded, unless a call has been answered since.
+    pub excused_since: Option<Ms>,
     pub wants_check: bool,
     pub checked_at: Ms,
     /// Whether the last check left hope that the home will answer.
@@ -95,7 +101,10 @@ impl Route {
         let Some(request) = self.requests.get_mut(&id) else { return };
         (request.way, request.state, request.is_lost) = (way, State::Open(step.now), false);
         (request.held_at, request.silent_at, request.leave_at) = (None, None, None);
-        self.failures = 0;
+        (self.failures, self.has_searched, self.excused_since) = (0, false, None);
+        if way == Way::Direct {
+            self.crowded = (0, 0);
+        }
         if way == Way::Home {
             (self.probes, self.probe_due, self.vouched.0) = (0, (0, 0), 0);
             self.has_outrun_home = false;
@@ -113,9 +122,25 @@ impl Route {
             Failure::Busy(asked) => {
                 request.refusals += 1;
                 due = step.after_backoff(request.refusals, request.pause_max());
-                due += asked.min(PAUSE_MAX);
+                if way == Way::Home && step.now < request.excused_until {
+                    due += asked.min(2 * PAUSE_MAX);
+                    // The next try has the time to bring a new word, or the answer.
+                    request.excuse(due + errand_limit(0));
+                    request.excused_until = 0;
+                } else {
+                    due += asked.min(PAUSE_MAX);
+                }
             }
-            Failure::Unavailable | Failure::Unreachable | Failure::Behind | Failure::CutOff => {
+            Failure::Crowded if way == Way::Direct => {
+                if step.now >= self.crowded.1 {
+                    self.crowded = (self.crowded.0 + 1, step.after(crowded_gap(self.crowded.0)));
+                }
+            }
+            Failure::Unavailable
+            | Failure::Unreachable
+            | Failure::Crowded
+            | Failure::Behind
+            | Failure::CutOff => {
                 self.failures += 1;
                 due = step.after_backoff(self.failures, request.pause_max());
             }
@@ -123,7 +148,7 @@ impl Route {
             Failure::Disowned => request.barred.extend([Way::Home, Way::Direct]),
         }
         (request.state, request.silent_at) = (State::Due(due), None);
-        if matches!(failure, Failure::Busy(_) | Failure::Unavailable) {
+        if matches!(failure, Failure::Busy(_) | Failure::Unavailable | Failure::Crowded) {
             request.hope = due;
         } else if way == Way::Direct {
             request.is_lost = true;
@@ -179,6 +204,7 @@ impl Route {
             (self.probes, self.probe_due) = (0, (0, 0));
         }
         (self.is_located, self.failures) = (is_located, 0);
+        (self.has_searched, self.crowded) = (is_found, (0, 0));
         self.restart_search(step);
     }
 
@@ -220,6 +246,7 @@ impl Route {
             false => step.after_backoff(search.rounds + 1, PAUSE_MAX),
         };
         (search.source, search.rounds) = (0, search.rounds + 1);
+        self.has_searched = true;
         for request in self.requests.values_mut() {
             request.is_lost &= request.way == Way::Direct;
             if request.kind == Kind::Direct && !self.is_located {
@@ -271,7 +298,14 @@ impl Route {
             let turn = detour.map_or(0, |detour| detour.turn_of(request.kind));
             let is_blocked =
                 way == Way::Direct && (!self.is_located || request.barred.contains(&way));
-            if let State::Due(due) = request.state {
+            if let State::Due(mut due) = request.state {
+                // All requests share the wait, or each new one would dial at once.
+                if way == Way::Direct && step.now < self.crowded.1 {
+                    due = due.max(self.crowded.1);
+                    if self.has_searched {
+                        request.excuse(due + EXCUSE);
+                    }
+                }
                 request.hope = request.hope.max(turn);
                 let is_its_turn = step.has_come(turn);
                 request.is_lost |= is_blocked && is_its_turn;

@@ -27,6 +27,8 @@ pub(super) const PROBE_GAP: Span = (60_000, 120_000);
 pub(super) const GRACE_MAX: Ms = 5000;
 /// A longer time limit does not make a user wait for one server any longer.
 pub(super) const HOLD_MAX: Ms = 60_000;
+/// How long the authority's word that it is overloaded excuses a home.
+pub(super) const EXCUSE: Ms = 5000;
 /// The longest pause between two tries, and the most that a busy server may add to it.
 pub(super) const PAUSE_MAX: Ms = 5000;
 /// A reply that comes at this pace, 32 kbit/s, uses up none of its request's time.
@@ -48,6 +50,12 @@ pub(super) fn errand_limit(failures: u32) -> Ms {
 /// After so many rounds of all sources that found no other authority.
 pub(super) fn round_gap(rounds: u32) -> Span {
     (500 << rounds.min(5), 1000 << rounds.min(5))
+}
+
+/// After the authority has turned away so many earlier calls in a row. A crowd that came back sooner
+/// would leave it no time for those whom it has let in.
+pub(super) fn crowded_gap(earlier: u32) -> Span {
+    (4000 << earlier.min(3), 8000 << earlier.min(3))
 }
 
 /// After a user has fetched so many signatures for a home that has answered nothing since.

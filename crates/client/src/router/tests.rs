@@ -9,6 +9,8 @@ use super::*;
 enum Does {
     Answer,
     Wait,
+    /// It says every 2 s that the authority is overloaded, and then perhaps that it is busy.
+    Excuse(Option<Ms>),
     Nothing,
     Fail(Failure),
 }
@@ -105,7 +107,7 @@ impl Model {
     fn obey(&mut self, group: Id, decision: Decision) {
         let errand = |does, limit| match does {
             Does::Answer => (ROUND_TRIP, Outcome::Answered),
-            Does::Wait => (limit, Outcome::Waiting),
+            Does::Wait | Does::Excuse(_) => (limit, Outcome::Waiting),
             Does::Nothing => (limit, Outcome::Silent),
             Does::Fail(_) => (ROUND_TRIP, Outcome::Failed),
         };
@@ -125,6 +127,14 @@ impl Model {
                 match if way == Way::Home { self.home } else { self.authority } {
                     Does::Answer => (ROUND_TRIP, call(request, way, News::Answered)),
                     Does::Wait => return,
+                    Does::Excuse(busy) => {
+                        let news = |at, news| (self.now + at, group, call(request, way, news));
+                        let words =
+                            (0..if busy.is_some() { 1 } else { 10 }).map(|it| 40 + it * 2000);
+                        self.coming.extend(words.map(|at| news(at, News::Overloaded)));
+                        let Some(asked) = busy else { return };
+                        (ROUND_TRIP, call(request, way, News::Failed(Failure::Busy(asked))))
+                    }
                     Does::Nothing => (SILENCE, call(request, way, News::Silent)),
                     Does::Fail(failure) => (ROUND_TRIP, call(request, way, News::Failed(failure))),
                 }
@@ -423,6 +433,58 @@ fn brief_tails(it: &mut Model) {
     assert!(it.requests.len() < 30 && it.now > 10_000);
 }
 
+/// Tries a request again for so long, each time as soon as it has failed.
+fn keep_writing(model: &mut Model, span: Ms) {
+    for _ in 0..span / 20_000 {
+        model.write(1);
+        model.run(20_000);
+    }
+}
+
+fn a_home_that_waits_for_an_overloaded_authority(model: &mut Model) {
+    model.home = Does::Excuse(None);
+    keep_writing(model, 80_000);
+    let probes = model.times(|it| matches!(it, Decision::Probe { .. }));
+    assert!((60_000..72_000).contains(&probes[0]), "{probes:?}");
+    assert!(model.sends(Way::Direct)[0] < 76_000);
+}
+
+fn a_home_that_refuses_for_an_overloaded_authority(model: &mut Model) {
+    model.home = Does::Excuse(Some(8000));
+    keep_writing(model, 40_000);
+    assert_eq!((model.sends(Way::Home).len(), model.sends(Way::Direct).len()), (6, 0));
+    assert!(model.times(|it| matches!(it, Decision::Probe { .. })).is_empty());
+}
+
+fn a_home_that_shows_one_word_and_then_only_says_to_wait(model: &mut Model) {
+    model.home = Does::Wait;
+    let request = model.write(1);
+    model.run(7000);
+    model.tell(1, call(request, Way::Home, News::Overloaded));
+    model.run(13_000);
+    assert!((12_000..17_000).contains(&model.sends(Way::Direct)[0]));
+}
+
+fn a_line_at_the_authority(model: &mut Model) {
+    (model.home, model.authority) = (DEAD, Does::Excuse(None));
+    keep_writing(model, 60_000);
+    let rounds = model.times(|it| matches!(it, Decision::Search { source: 0, .. }));
+    assert!((1..=3).contains(&rounds.len()) && rounds.iter().all(|at| *at < 20_000), "{rounds:?}");
+}
+
+fn an_order_that_meets_a_line(model: &mut Model) {
+    model.authority = Does::Excuse(None);
+    model.begin(1, Kind::Direct, LIMIT, false);
+    model.run(1000);
+    assert_eq!(model.sends(Way::Home), [40]);
+}
+
+fn an_authority_that_turns_calls_away(model: &mut Model) {
+    (model.home, model.authority) = (DEAD, Does::Fail(Failure::Crowded));
+    keep_writing(model, 120_000);
+    assert!((4..=6).contains(&model.sends(Way::Direct).len()), "{:?}", model.sends(Way::Direct));
+}
+
 macro_rules! named {
     ($($story:ident),*) => { [$((stringify!($story), $story as fn(&mut Model))),*] };
 }
@@ -449,6 +511,12 @@ fn each_story_holds_for_any_chances_and_the_vectors_are_up_to_date() {
         a_home_that_lies,
         nobody_takes_calls,
         brief_tails,
+        a_home_that_waits_for_an_overloaded_authority,
+        a_home_that_refuses_for_an_overloaded_authority,
+        a_home_that_shows_one_word_and_then_only_says_to_wait,
+        a_line_at_the_authority,
+        an_order_that_meets_a_line,
+        an_authority_that_turns_calls_away,
         anything
     ];
     let mut cases = Vec::new();

@@ -21,7 +21,8 @@ use metrics::counter;
 use tokio::time::Instant;
 
 use super::{Upstreams, pages};
-use crate::upstream::{Place, Upstream};
+use crate::credit::Place;
+use crate::upstream::Upstream;
 
 /// How long the batches that follow an answer are taken in for a tail that has not begun.
 const TAIL_EXPECTED_FOR: Duration = Duration::from_secs(1);
@@ -148,7 +149,7 @@ impl Upstreams {
         passing: &Passing<'_>,
         open: &Open,
     ) -> Result<Option<Answered>, Problem> {
-        let turn = passing.upstream.turn(passing.class).await?;
+        let turn = passing.upstream.turn(passing.class, Some(passing.ask.group)).await?;
         let (group, tenure) = (passing.ask.group, passing.tenure);
         let is_current =
             self.base.directory.known(group).is_some_and(|it| it.tenure().number == tenure);
@@ -177,6 +178,7 @@ impl Upstreams {
             trunk: passing.upstream.trunk().filter(|_| is_stated),
             streams: kept.iter().map(held).collect(),
             staples: staples.as_deref().map(Staples::digest),
+            wants_short: matches!(passing.up, Up::Pass { held: Some(it), .. } if it.wants_short),
         };
         let answer = passing.send(turn, held).await?;
         let ((statement, streams), staples) = match Down::with_additions(&answer) {

@@ -314,7 +314,7 @@ impl Connection {
     fn publish(&mut self, upstream: &Arc<Upstream>) {
         let (trunk, outage) = (self.machine.trunk(), self.machine.outage());
         self.trunk.take_if(|_| trunk.is_none());
-        trunk.inspect(|it| upstream.windows.set_round_trip(self.ways.least_round_trip(it.1)));
+
         let peer = trunk.map(|(_, peer)| self.ways.address(peer));
         let trunk = trunk.filter(|(_, peer)| self.ways.is_direct(*peer)).map(|(id, _)| id);
         let was_told = upstream.outage();

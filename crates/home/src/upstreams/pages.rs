@@ -99,7 +99,7 @@ impl Upstreams {
         needed: Option<Positions>,
     ) -> Result<Outcome, Problem> {
         // What the home holds is looked at last, since the reads ahead of this one add to it.
-        let turn = passing.upstream.turn(passing.class).await?;
+        let turn = passing.upstream.turn(passing.class, Some(passing.ask.group)).await?;
         let mut kept = self.kept_for(passing, &want);
         let counts_on_others = needed.is_none() && !passing.is_repeated;
         let whole = whole_blocks(needed.unwrap_or(want.window.within(0..SIZE_MAX)));

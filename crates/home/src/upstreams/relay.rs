@@ -69,7 +69,7 @@ impl Upstreams {
     async fn insist(&self, upstream: &Upstream, user: PublicKey, up: &Up) -> Bytes {
         let mut failures = 0;
         loop {
-            if let Ok(answer) = upstream.call(Class::Live(user), up).await
+            if let Ok(answer) = upstream.call(Class::Check(user), up).await
                 && !matches!(Frame::problem(&answer), Some(Problem::Busy { .. }))
             {
                 return answer;

@@ -48,8 +48,8 @@ async fn a_caller_who_is_turned_away_stays_away() {
     let server =
         Server::start(Limits { connections_max: 2, replica_connections: 1, ..Limits::default() });
     let (held, net, began) = (hold(&user(), &server).await, user(), Instant::now());
-    let refusal = NetError::Unreachable("the server has too many callers".into());
-    assert_eq!(fetch(&net, server.call("hello")).await, Err(refusal));
+
+    assert_eq!(fetch(&net, server.call("hello")).await, Err(NetError::Crowded));
     drop(held);
     assert!(fetch(&net, server.call("again")).await.is_ok());
     assert!(began.elapsed() >= Duration::from_secs(4));

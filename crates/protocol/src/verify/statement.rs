@@ -2,7 +2,7 @@
 
 use super::{Lie, Verifier, ensure};
 use crate::{
-    Addressed, Ask, Chain, Claim, CommitId, Content, Hash, Head, Header, Refusal, Signed,
+    Addressed, Ask, Chain, Claim, CommitId, Content, Hash, Head, Header, Overload, Refusal, Signed,
     Statement, Submit, Tagged, Time, Verdict,
 };
 
@@ -79,6 +79,19 @@ impl Verifier<'_> {
         ensure(statement_claim(self.chain, signed)?.holds(), Lie::Signature)?;
         ensure(signed.value.request == Some(request), Lie::OtherRequest)?;
         Ok(&signed.value)
+    }
+
+    /// Whether the current tenure has said, at about the time `now`, that it is overloaded.
+    pub fn is_overloaded(&self, word: Overload, now: Time) -> bool {
+        let claim = statement_claim(self.chain, &word.statement(self.chain.group()));
+        word.tenure == self.chain.current().number
+            && word.time.abs_diff(now) <= Overload::TERM_S
+            && claim.is_ok_and(|claim| self.authors.check_frames(&[claim]))
+    }
+
+    /// Checks a statement that came without its snapshot. It must show that a join of `ask` took effect.
+    pub fn joined(&self, ask: &Ask, signed: &Signed<Statement>) -> Result<(), Lie> {
+        ensure(self.answer(ask.digest(), signed)?.has_joined(), Lie::Shape)
     }
 
     /// Checks the answer to `submit`.

@@ -162,7 +162,7 @@ impl Handler for Front {
             Err(mismatch) => one(Reply::from(DecodeError::Wire(mismatch)).0),
             Ok(()) if request.route == Route::Client && self.is_serving() => {
                 let unanswered = self.unanswered.subscribe();
-                answer_user(self, (&request.body, request.origin), unanswered)
+                answer_user(self, (&request.body, request.origin, request.probe), unanswered)
             }
             Ok(()) => one(Reply::from(Problem::Unavailable).0),
         }

@@ -1,7 +1,7 @@
 //! A crowd leaves the other members of its group their part of what they share.
 
 use guildhall_client::Error;
-use guildhall_protocol::{Content, Frame, Policy, Problem};
+use guildhall_protocol::Content;
 
 use crate::harness::*;
 use crate::stage::*;
@@ -42,36 +42,5 @@ fn a_member_can_retract_at_a_full_server_whatever_a_crowd_has_been_refused() {
         };
         assert!(!is_full, "K57: a crowd has used up the room for retracting");
         retracted.unwrap();
-    });
-}
-
-#[test]
-#[should_panic(expected = "K57: others' unread snapshots have filled the home's room")]
-fn unread_snapshots_leave_room_at_a_home_for_a_member_of_the_same_group() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        let home = scene.home("home").await;
-        // That is room for 8 MiB of snapshots, so one reader stands for a crowd.
-        *home.memory_bytes.lock() = [Some(64 * MIB); 3];
-        home.crash_all();
-        home.start_all().await;
-        let (slow, fast) = (scene.resident(&home).await, scene.resident(&home).await);
-        scene.join(&slow).await;
-        scene.join(&fast).await;
-        scene.repeat(scene.stream, &"x".repeat(30_000), 30).await;
-        let (mut wire, at, mut unread) = (scene.wire(None), (&home, 0), Vec::new());
-        wire.via = Some(home.key());
-        let large = |user: &User| wire.ask(&user.key, open(vec![whole_screen(scene.stream)], None));
-        assert!(matches!(wire.call(at, &large(&fast)).await, Frame::Snapshot { .. }));
-        for _ in 0..10 {
-            unread.push(wire.begin(at, &large(&slow)).await);
-            sleep(ms(100)).await;
-        }
-        let answer = wire.call(at, &large(&fast)).await;
-        assert!(
-            answer != Frame::Problem(Problem::Unavailable),
-            "K57: others' unread snapshots have filled the home's room"
-        );
-        assert!(matches!(answer, Frame::Snapshot { .. }));
     });
 }

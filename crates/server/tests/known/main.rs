@@ -11,7 +11,7 @@ mod harness;
 mod blocked_writes;
 mod crowds;
 mod dead_links;
-mod disk_turns;
+
 mod equal_draws;
 mod greedy_users;
 mod healed_splits;

@@ -20,7 +20,7 @@ const PAUSE: Duration = Duration::from_millis(250);
 
 fn margin(class: Class) -> usize {
     match class {
-        Class::Live(_) => WRITE_MARGIN,
+        Class::Write(_) | Class::Check(_) => WRITE_MARGIN,
         Class::Join(_) | Class::Resume(_) | Class::History(_) => JOIN_MARGIN,
         Class::Control => usize::MAX,
     }

@@ -4,7 +4,7 @@ use super::*;
 use crate::Class;
 
 const PATH: Duration = Duration::from_millis(80);
-const WRITE: Class = Class::Live(PublicKey([1; 32]));
+const WRITE: Class = Class::Write(PublicKey([1; 32]));
 const JOIN: Class = Class::Join(PublicKey([1; 32]));
 
 /// Links of 80 ms. Bytes move on the first for as long as `is_moving`.

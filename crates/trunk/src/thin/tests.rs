@@ -61,7 +61,7 @@ fn thin(slots: &[Slot], kept: &Kept) -> Thin {
     Thin::new(
         statement,
         (parts, &settings),
-        &Held { trunk: None, staples: None, streams: [(STREAM, kept.held(false))].into() },
+        &Held { streams: [(STREAM, kept.held(false))].into(), ..Held::default() },
     )
 }
 
@@ -105,6 +105,7 @@ fn what_is_on_its_way_counts_only_if_it_follows_what_is_held_and_the_trunk_has_n
     let awaited = |is_flowing, sent: Positions, sent_of_other: Positions| {
         let held = HeldStream { runs: vec![0..10, 10..50], is_flowing, ..HeldStream::default() };
         let mut held = Held {
+            wants_short: false,
             trunk: None,
             staples: None,
             streams: [(STREAM, held.clone()), (other, held)].into(),

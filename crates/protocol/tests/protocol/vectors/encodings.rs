@@ -170,6 +170,12 @@ fn frames() -> Vec<Frame> {
         Status::UpstreamDown,
         Status::Check(attestation().value),
         Status::CutOff,
+        Status::Congested,
+        Status::Overloaded(Overload {
+            tenure: 2,
+            time: 1_800_000_000,
+            signature: attestation().signature,
+        }),
     ]
     .map(Frame::Status);
     [

@@ -1,16 +1,17 @@
-//! Where snapshots or tails have no room, a join is refused before it is committed, or else answered.
+//! Where snapshots or tails have no room, a join that is committed is answered all the same.
 
+use futures::FutureExt;
 use futures::future::join_all;
-use guildhall_client::View;
+use guildhall_client::{Error, View};
 use guildhall_host::Reply;
 use guildhall_protocol::{
     Content, Frame, InviteLink, Open, Operation, Policy, Profile, Request, Setting, StreamId,
-    TailMode,
+    TailMode, Verdict,
 };
 
 use crate::harness::*;
 
-/// It has room for 8 MiB of snapshots, and for 2 MiB more of joins'.
+/// It has room for 8 MiB of snapshots.
 async fn shrink(site: &Site) {
     *site.memory_bytes.lock() = [Some(64 << 20); 3];
     site.crash_all();
@@ -64,7 +65,7 @@ fn is_snapshot(answer: &Frame) -> bool {
 }
 
 #[test]
-fn an_authority_commits_no_join_of_a_member_whose_large_snapshot_it_would_refuse() {
+fn a_joiner_whose_large_snapshot_has_no_room_is_told_that_they_are_in() {
     lift_quotas();
     run(async {
         let scene = Scene::new(Policy::Full).await;
@@ -80,20 +81,23 @@ fn an_authority_commits_no_join_of_a_member_whose_large_snapshot_it_would_refuse
         write_large_screen(&scene).await;
         let (wire, at) = (scene.wire(None), (&scene.first, 0));
         let mut unread = crowd(&wire, at, &slow).await;
-
-        let first = join(&wire, &member, &open_circle(&scene).await.1, Open::default());
-        assert!(is_snapshot(&wire.call(at, &first).await), "the join is half done");
-        unread.push(wire.begin(at, &first).await);
-        sleep(ms(100)).await;
+        for replica in 1..3 {
+            unread.extend(crowd(&wire, (&scene.first, replica), &slow).await);
+        }
 
         let (circle, link) = open_circle(&scene).await;
-        let second = join(&wire, &member, &link, Open::default());
-        assert!(is_busy(&wire.call(at, &second).await));
-        assert!(!has_joined(&scene, circle, &member).await);
-        drop(unread);
-        sleep(ms(20)).await;
-        assert!(is_snapshot(&wire.call(at, &second).await));
+        let request = join(&wire, &member, &link, Open::default());
+        let answer = wire.call(at, &request).await;
+        assert!(!is_snapshot(&answer) && verdicts(&answer)[0] == Verdict::Joined);
         assert!(has_joined(&scene, circle, &member).await);
+
+        let (circle, link) = open_circle(&scene).await;
+        let failure = member.group.join(&link, &View::default()).await.err();
+        assert!(matches!(failure, Some(Error::PartlyDone { .. })), "{failure:?}");
+        assert!(has_joined(&scene, circle, &member).await);
+        let (view, link) = (View::default(), open_circle(&scene).await.1);
+        let make_room = sleep(seconds(3)).map(|()| drop(unread));
+        tokio::join!(member.group.join(&link, &view), make_room).0.unwrap();
     });
 }
 
@@ -153,27 +157,41 @@ async fn crowded_home(scene: &Scene, users: usize) -> (Site, Wire, Vec<User>, Ve
 }
 
 #[test]
-fn a_home_passes_on_no_join_while_it_has_no_room_for_the_answer() {
+fn unread_snapshots_leave_room_at_a_home_for_a_joiner_and_a_member_of_the_same_group() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
-        let (home, wire, users, mut unread) = crowded_home(&scene, 4).await;
-        let request = |user| join(&wire, user, &scene.link, with_screen(&scene));
-        let answer = wire.call((&home, 0), &request(&users[0])).await;
-        assert!(is_snapshot(&answer), "the join is half done");
-        for user in &users[1..3] {
-            unread.push(wire.begin((&home, 0), &request(user)).await);
-            sleep(ms(100)).await;
+        let (home, wire, users, _unread) = crowded_home(&scene, 1).await;
+        let back = wire.ask(&users[0].key, Operation::Open(with_screen(&scene)));
+        for request in [join(&wire, &users[0], &scene.link, with_screen(&scene)), back] {
+            let answer = wire.call((&home, 0), &request).await;
+            assert!(is_snapshot(&answer) && answer.to_bytes().len() < 128 << 10);
         }
-        assert!(!is_snapshot(&wire.call((&home, 0), &request(&users[3])).await));
-        assert!(!has_joined(&scene, scene.stream, &users[3]).await);
-        let began = Instant::now();
-        users[3].group.join(&scene.link, &View::default()).await.unwrap();
-        assert!(began.elapsed() < seconds(5), "{:?}", began.elapsed());
     });
 }
 
 #[test]
-#[should_panic(expected = "K1460: joins were committed and then refused")]
+fn a_home_whose_room_fills_while_joins_are_under_way_tells_each_joiner_that_they_are_in() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (home, wire, users, unread) = crowded_home(&scene, 20).await;
+        drop(unread);
+        sleep(seconds(1)).await;
+        let begin = async |user| {
+            wire.begin((&home, 0), &join(&wire, user, &scene.link, with_screen(&scene))).await
+        };
+        let (mut replies, mut alone) = (join_all(users.iter().map(begin)).await, 0);
+        sleep(seconds(1)).await;
+        for reply in &mut replies {
+            let bytes = drain(reply, seconds(1)).await.0;
+            let answer = guildhall_protocol::decode_message(&bytes[4..]).unwrap();
+            assert_eq!(verdicts(&answer)[0], Verdict::Joined);
+            alone += u32::from(!is_snapshot(&answer));
+        }
+        assert!(alone > 0);
+    });
+}
+
+#[test]
 fn a_home_answers_all_the_joins_that_it_has_passed_on_at_once() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
@@ -187,7 +205,7 @@ fn a_home_answers_all_the_joins_that_it_has_passed_on_at_once() {
             let is_answered = drain(reply, seconds(1)).await.0.len() > 30_000;
             half_done += u32::from(!is_answered && has_joined(&scene, scene.stream, user).await);
         }
-        assert!(half_done == 0, "K1460: joins were committed and then refused: {half_done}");
+        assert!(half_done == 0, "joins were committed and then refused: {half_done}");
     });
 }
 

@@ -62,6 +62,7 @@ fn one_groups_small_writes_keep_no_other_from_their_log() {
             let body = wire.submit(vec![wire.entry(&pest.key, stream, short.clone())]);
             let request = Incoming {
                 origin: None,
+                probe: None,
                 caller: None,
                 route: Route::Client,
                 body: body.to_bytes(),

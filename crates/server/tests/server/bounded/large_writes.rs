@@ -74,6 +74,7 @@ fn one_groups_large_writes_keep_no_other_from_their_log() {
         let flood = join_all(requests.iter().cycle().take(300).map(|request| {
             let request = Incoming {
                 origin: None,
+                probe: None,
                 caller: None,
                 route: Route::Client,
                 body: request.to_bytes(),

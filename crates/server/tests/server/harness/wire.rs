@@ -185,7 +185,7 @@ impl Wire {
         };
         let streams = streams.into_iter().map(|stream| (stream, held.clone())).collect();
         let (request, held) =
-            (passed(request), Some(Held { trunk: Some(1), streams, staples: None }));
+            (passed(request), Some(Held { trunk: Some(1), streams, ..Held::default() }));
         encode_versioned(&Up::Pass {
             tenure: self.tenure,
             record: None,

@@ -48,7 +48,7 @@ async fn is_refused_behind(hidden_requests: usize) -> bool {
         |user: &User, stream| wire.submit(vec![wire.entry(&user.key, stream, long.clone())]);
     let load = join_all((0..hidden_requests).map(|_| {
         let body = request(&insider, hidden).to_bytes();
-        let call = Incoming { origin: None, caller: None, route: Route::Client, body };
+        let call = Incoming { origin: None, probe: None, caller: None, route: Route::Client, body };
         site.server(site.leader()).handle(call).count()
     }));
     let own = request(&member, scene.stream);

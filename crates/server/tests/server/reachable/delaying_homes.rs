@@ -41,7 +41,9 @@ impl Handler for Reordering {
         let early =
             Vec::from_iter(ways.into_iter().filter_map(|way| reordered(&request.body, way)));
         let (home, caller, route) = (self.0.clone(), request.caller, request.route);
-        let send = move |body| home.clone().handle(Incoming { origin: None, caller, route, body });
+        let send = move |body| {
+            home.clone().handle(Incoming { origin: None, probe: None, caller, route, body })
+        };
         let done = stream::iter(early).flat_map(send).count();
         stream::once(done).map(move |_| self.0.clone().handle(request.clone())).flatten().boxed()
     }

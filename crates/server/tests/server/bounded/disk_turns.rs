@@ -55,7 +55,6 @@ async fn open_at(site: &Site, wire: &Wire, block: u64) {
 }
 
 #[test]
-#[should_panic(expected = "K53: one group's read has waited for most of another's")]
 fn a_groups_read_from_the_disk_waits_for_few_of_another_groups() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
@@ -65,6 +64,15 @@ fn a_groups_read_from_the_disk_waits_for_few_of_another_groups() {
             quiet.send_text(quiet.id().stream(), "old").await.unwrap();
         }
         scene.chatter(((OPENS + 4) * BLOCK_SLOTS) as usize).await;
+        // An erasure brings a checkpoint, after which the history is only on disk.
+        for group in [&scene.owner, &quiet] {
+            let (stream, text) = (group.id().stream(), "regretted");
+            group
+                .retract(stream, group.send_text(stream, text).await.unwrap().position())
+                .await
+                .unwrap();
+        }
+        sleep(seconds(120)).await;
         site.stop_all().await;
         let slow = |host: Host| Host {
             threads: Arc::new(OneReader(host.threads.clone(), Arc::default())),
@@ -87,10 +95,12 @@ fn a_groups_read_from_the_disk_waits_for_few_of_another_groups() {
             open_at(site, &quiet_wire, 0).await;
             answered.get()
         };
+        let began = Instant::now();
         let (_, ahead) = tokio::join!(flood, single);
+        assert!(began.elapsed() >= ms(10 * OPENS), "the screens were in memory");
         assert!(
             ahead < OPENS / 2,
-            "K53: one group's read has waited for most of another's: {ahead} of {OPENS}"
+            "one group's read has waited for most of another's: {ahead} of {OPENS}"
         );
     });
 }

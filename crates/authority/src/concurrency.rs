@@ -1,0 +1,99 @@
+//! How many of a group's opens a replica works on at once. No I/O and no clock.
+//!
+//! Slow disks and far replicas need many. But once the processors are what is short, more only wait
+//! inside, where they take no turns, and other groups' requests wait among them. So a group loses places
+//! while the processors are busy and its opens take far longer than they do with few under way.
+
+use std::time::Duration;
+
+/// What an open costs. Places come and go in parts of that.
+pub(crate) const COST: usize = 8;
+pub(crate) const PLACES_MAX: usize = 512 * COST;
+const PLACES_MIN: usize = 16 * COST;
+/// A group keeps the places for so many opens a second, however long one takes.
+const RATE_MIN: u32 = 3000;
+/// With no more under way at the replica, an open takes as long as it must.
+const FEW: usize = 8;
+/// An open is late once it takes so many times that long. Batches are cheaper, so a lower factor would
+/// cost throughput, and on a starved machine all of it.
+const LATE_FACTOR: u32 = 8;
+/// None is late sooner than this.
+const LATE_MIN: Duration = Duration::from_millis(50);
+/// The processors are busy if a signature waits so long for its check.
+const BUSY: Duration = Duration::from_millis(2);
+
+/// See the module.
+#[derive(Default)]
+pub struct Concurrency {
+    under_way: usize,
+    /// How long an open takes with few under way: one that only reads, and a join.
+    least: [Duration; 2],
+}
+
+/// An open that has been answered.
+#[derive(Clone, Copy)]
+pub(crate) struct Answered {
+    pub is_join: bool,
+    /// What [`Concurrency::begin`] said of it.
+    pub was_among_few: bool,
+    pub took: Duration,
+    /// How long signatures wait now.
+    pub lag: Duration,
+}
+
+impl Concurrency {
+    /// Counts an open until [`Self::end`]. Returns whether few are under way.
+    pub(crate) fn begin(&mut self) -> bool {
+        self.under_way += 1;
+        self.under_way <= FEW
+    }
+
+    pub(crate) fn end(&mut self) {
+        self.under_way -= 1;
+    }
+
+    /// The places that its group is to have, where it has `places`, of which so many are `taken`.
+    pub(crate) fn places(&mut self, open: Answered, places: usize, taken: usize) -> usize {
+        let least = &mut self.least[usize::from(open.is_join)];
+        let fewest = ((*least * RATE_MIN).as_secs() as usize * COST).clamp(PLACES_MIN, PLACES_MAX);
+        let is_late = open.took > LATE_MIN.max(*least * LATE_FACTOR);
+        // One that is late with the fewest places shows that all has become slower.
+        if open.was_among_few && self.under_way <= FEW || is_late && places < fewest + COST {
+            *least = (*least * 15 + open.took) / 16;
+        }
+        let places = match (open.lag > BUSY, is_late) {
+            // A group that has few under way is not the cause, and must be ready for a burst of its own.
+            (true, true) if taken >= PLACES_MIN => places.min(2 * taken) - COST / 2,
+            (true, _) => places + COST / 8,
+            (false, _) => places + COST,
+        };
+        places.clamp(fewest, PLACES_MAX)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The opens that come to be under way in a rush, if each waits for `disk_ms` and the processors can
+    /// do so many `per_s`. The disk was quick before.
+    fn under_way(disk_ms: u64, per_s: u32) -> usize {
+        let least = [Duration::from_millis(5); 2];
+        let (mut limit, mut places) = (Concurrency { under_way: 0, least }, PLACES_MAX);
+        for _ in 0..50_000 {
+            limit.under_way = places / COST - 1;
+            let (was_among_few, disk) = (limit.begin(), Duration::from_millis(disk_ms));
+            let took = disk.max(Duration::from_secs(limit.under_way as u64) / per_s);
+            let open = Answered { is_join: true, was_among_few, took, lag: (took - disk) / 4 };
+            places = limit.places(open, places, places);
+        }
+        places / COST
+    }
+
+    #[test]
+    fn busy_processors_get_a_short_queue_and_slow_disks_all_that_they_need() {
+        assert!((40..60).contains(&under_way(5, 1000)));
+        assert!((350..=512).contains(&under_way(350, 1000)));
+        assert_eq!(under_way(350, 10_000), 512);
+    }
+}
