@@ -333,6 +333,8 @@ pub struct Record {
     pub read_again: Vec<StreamNumber>,
     /// What a reader of the report should know, such as an event that never found a member.
     pub notes: Vec<String>,
+    /// For each write that got no verdict, why.
+    pub unanswered: Vec<String>,
 }
 
 impl Record {
@@ -343,6 +345,7 @@ impl Record {
         }
         append!(visits, presences, pagers, deliveries, covered, delays, observations);
         append!(handoffs, faults, usage, sockets, paths, requests, crashes, read_again, notes);
+        append!(unanswered);
         self.answers.merge(other.answers);
         self.added_above_tcp = self.added_above_tcp.take().or(other.added_above_tcp);
         self.count_trunk_opens(other.trunk_opens);

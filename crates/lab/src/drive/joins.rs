@@ -114,7 +114,8 @@ pub async fn join(world: &Arc<World>, join: &PlannedJoin, scheduled: Micros) {
     };
     let misled = matches!(join.locator, Locator::Dead | Locator::Lying(_));
     let device = async |purpose| {
-        let style = if join.cold { Style::Cold } else { Style::Shared };
+        let shared = if spec.cheap { Style::Cheap } else { Style::Shared };
+        let style = if join.cold { Style::Cold } else { shared };
         let member = Member::new(world, (user, group), style, |client| client.invited(&link));
         let (link, circles) = (Some(link.clone()), join.circles.clone());
         let errand = Errand::new(purpose, scheduled);

@@ -26,6 +26,8 @@ pub const RETRY_AFTER: Micros = 100 * MILLISECOND;
 pub enum Style {
     /// Shares its checks of authors' signatures.
     Shared,
+    /// The same, and its connections to its home.
+    Cheap,
     /// Shares nothing.
     Cold,
     /// Checks one author's signature in a hundred.
@@ -50,7 +52,7 @@ pub struct Member {
 impl World {
     pub fn client(&self, user: UserNumber, style: Style, net: Arc<dyn Net>) -> Client {
         let authors: Arc<dyn AuthorCheck> = match style {
-            Style::Shared => self.shared_check.clone(),
+            Style::Shared | Style::Cheap => self.shared_check.clone(),
             Style::Cold => Arc::new(CheckAll),
             Style::Pager | Style::Operator => Arc::new(SampledCheck::default()),
         };
@@ -137,7 +139,8 @@ impl Member {
         let dial = Arc::new(SocketTap { world: world.clone(), dial, seen: seen.clone() });
         let dial = Arc::new(Settling { dial, settled: seen.settled.clone() });
         let net = HttpNet::new(NetOptions { dial: Some(dial), ..NetOptions::user() });
-        let tap = Tap { world: world.clone(), net, seen: seen.clone() };
+        let shared = (style == Style::Cheap).then(|| world.shared_nets.next(world, user));
+        let tap = Tap { world: world.clone(), net, shared, seen: seen.clone() };
         let group = open(&world.client(user, style, Arc::new(tap)));
         for channel in world.plan.followed(user, number) {
             group.follow(world.stream_id(channel)).expect("it is a channel");

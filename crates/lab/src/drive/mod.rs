@@ -1,6 +1,7 @@
 //! Plays a plan's clients and faults against running servers, and records what happens.
 
 mod authors;
+mod cheap;
 mod churn;
 mod clock;
 mod commits;

@@ -98,7 +98,15 @@ impl Dial for SocketTap {
 pub struct Tap {
     pub world: Arc<World>,
     pub net: HttpNet,
+    /// For a cheap client: what carries its calls to its home instead.
+    pub shared: Option<super::cheap::SharedNet>,
     pub seen: Arc<Seen>,
+}
+
+impl Tap {
+    fn net_to(&self, address: &str) -> &HttpNet {
+        self.shared.as_ref().and_then(|it| it.net_to(address)).unwrap_or(&self.net)
+    }
 }
 
 // A method left to its default would give the client another network than a user's.
@@ -132,7 +140,10 @@ impl Net for Tap {
                 scanner.scan(marks, chunk, &mut seen.circles.lock());
             }
         };
-        self.net.call(call).map(|reply| Ok(reply?.inspect_ok(watch).boxed())).boxed()
+        self.net_to(&call.address)
+            .call(call)
+            .map(|reply| Ok(reply?.inspect_ok(watch).boxed()))
+            .boxed()
     }
 
     fn call_wide(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
@@ -148,15 +159,15 @@ impl Net for Tap {
     }
 
     fn progress(&self, address: &str) -> u64 {
-        self.net.progress(address)
+        self.net_to(address).progress(address)
     }
 
     fn round_trip(&self, address: &str) -> Option<Duration> {
-        self.net.round_trip(address)
+        self.net_to(address).round_trip(address)
     }
 
     fn stage(&self, address: &str, lane: Lane) -> Option<tokio::sync::watch::Receiver<Stage>> {
-        self.net.stage(address, lane)
+        self.net_to(address).stage(address, lane)
     }
 
     fn failed_calls(&self) -> Vec<guildhall_host::FailedCall> {

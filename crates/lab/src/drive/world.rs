@@ -71,6 +71,7 @@ pub struct World {
     pub old_heads: OnceLock<OldHeads>,
     /// By group, once a link to it has been made.
     pub link_homes: Vec<OnceLock<Vec<ServerNumber>>>,
+    pub shared_nets: super::cheap::SharedNets,
     pub governance: Vec<RwLock<Governance>>,
     /// The owner of each circle made in the run.
     pub creators: Mutex<FxHashMap<StreamNumber, UserNumber>>,
@@ -131,6 +132,7 @@ impl World {
             news,
             old_heads: OnceLock::new(),
             link_homes: vec![OnceLock::new(); plan.groups.len()],
+            shared_nets: <_>::default(),
             governance: governance.collect(),
             creators: Mutex::default(),
             work: TaskTracker::new(),

@@ -136,15 +136,19 @@ impl World {
     ) -> Answer {
         let group = self.plan.stream(write.stream).group;
         write.sent = self.clock.now();
+        let unanswered = |why| {
+            self.recorder.part().unanswered.push(why);
+            Answer::Unknown
+        };
         let answer = match self.patiently(write.sent, commit).await {
             Some(Ok(receipt)) => self.saved(&write, &receipt),
             Some(Err(Error::Refused(_) | Error::InviteInvalid)) => Answer::Refused,
             Some(Err(Error::NotMember)) => Answer::NotMember,
             Some(Err(error)) => {
                 self.complain(write.author, group, &error);
-                Answer::Unknown
+                unanswered(kind_of(&error))
             }
-            None => Answer::Unknown,
+            None => unanswered("no answer by the deadline".into()),
         };
         self.record_write(write, answer);
         answer
@@ -165,5 +169,17 @@ impl World {
     pub async fn control(&self, author: Author, content: Content) -> bool {
         let prepared = self.prepare(author, content, Motive::Control, self.clock.now());
         matches!(self.send(prepared).await, Answer::Saved(_))
+    }
+}
+
+/// What `error` has in common with others of its cause.
+fn kind_of(error: &Error) -> String {
+    let name = |text: String| text.split([' ', '(']).next().unwrap_or_default().to_owned();
+    match error {
+        Error::OutcomeUnknown { cause, .. } => kind_of(cause),
+        Error::OverQuota { quota, .. } => format!("OverQuota: {}", name(format!("{quota:?}"))),
+        Error::Declined { problem, .. } => format!("Declined: {problem}"),
+        Error::Refused(refusal) => format!("Refused: {refusal}"),
+        error => name(format!("{error:?}")),
     }
 }

@@ -128,7 +128,8 @@ impl Network {
             &self.spec;
         let near = [*site_rtt_ms, *replica_rtt_ms, *client_rtt_ms];
         let rtt_ms = links.iter().map(|link| link.rtt_ms).chain(near).fold(0.0, f64::max);
-        let percent = 100.0 * links.iter().map(|link| link.loss_share).fold(0.0, f64::max);
+        let losses = links.iter().map(|link| link.loss_share);
+        let percent = 100.0 * losses.fold(self.spec.client_loss_share, f64::max);
         (rtt_ms + percent > 0.0)
             .then(|| format!("round trips of up to {rtt_ms} ms, and a loss of up to {percent}%"))
     }
@@ -194,6 +195,8 @@ impl Network {
             (true, false) => self.spec.replica_rtt_ms,
             (false, _) => link.map_or(self.spec.site_rtt_ms, |link| link.0.rtt_ms),
         } + if has_client { self.spec.client_rtt_ms } else { 0.0 };
+        let loss_share = link.map_or(0.0, |link| link.0.loss_share);
+        let client_loss_share = if has_client { self.spec.client_loss_share } else { 0.0 };
         let one_way = |rtt_ms: f64| Duration::from_secs_f64(rtt_ms / 2e3);
         let end =
             |(server, replica): (_, Option<usize>)| Some(ReplicaId { server, replica: replica? });
@@ -202,7 +205,7 @@ impl Network {
             to: end(to),
             delay: one_way(rtt_ms),
             jitter: one_way(link.map_or(0.0, |link| link.0.jitter_ms)),
-            loss_share: link.map_or(0.0, |link| link.0.loss_share),
+            loss_share: loss_share + client_loss_share * (1.0 - loss_share),
             rate: link.and_then(|link| link.1.clone()),
             slow: None,
             cuts: self.cuts.subscribe(),

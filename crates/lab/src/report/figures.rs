@@ -148,7 +148,8 @@ impl<'a> Measured<'a> {
             ("offered_per_s", self.offered_per_s()),
             ("generator_lag_p99_ms", self.generator_lags().p99_ms()),
         ];
-        let figures = figures.into_iter().chain(self.resources());
+        let figures =
+            figures.into_iter().chain(self.resources()).chain(super::overload::goodput(self));
         figures.filter_map(|(key, value)| Some((key, value?))).collect()
     }
 

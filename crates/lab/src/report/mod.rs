@@ -4,6 +4,7 @@ mod audience;
 mod authorities;
 mod figures;
 mod network;
+mod overload;
 mod plot;
 pub(crate) mod samples;
 mod summary;
@@ -38,6 +39,10 @@ pub struct Report {
     pub gates: Gates,
     pub figures: Figures,
     pub joins: BTreeMap<String, JoinFigures>,
+    /// By the group's name and number, for those with the longest.
+    pub write_gaps_ms: BTreeMap<String, f64>,
+    /// Writes that got no verdict, by cause.
+    pub unanswered: BTreeMap<String, usize>,
     pub budgets: BTreeMap<String, Budget>,
     pub network: NetworkFigures,
     pub notes: Vec<String>,
@@ -102,6 +107,8 @@ impl Report {
             seed,
             void,
             lacked_sockets,
+            write_gaps_ms: overload::write_gaps_ms(plan, record),
+            unanswered: overload::unanswered(record),
             gates,
             figures,
             joins,
@@ -121,6 +128,8 @@ impl Report {
             seed,
             void: Some(reason),
             lacked_sockets: false,
+            write_gaps_ms: BTreeMap::new(),
+            unanswered: BTreeMap::new(),
             gates,
             figures,
             joins,

@@ -38,6 +38,15 @@ impl Display for Report {
             writeln!(out, "{key:<28}{:>12}{:>12}  not exercised", "-", budget.limit)?;
         }
         self.write_joins(out)?;
+        if self.write_gaps_ms.len() > 1 {
+            writeln!(out, "\n{:<28}{:>12}", "group", "write gap ms")?;
+            for (group, gap) in &self.write_gaps_ms {
+                writeln!(out, "{:<28}{:>12}", group.escape_debug().to_string(), number(*gap))?;
+            }
+        }
+        for (why, count) in &self.unanswered {
+            writeln!(out, "\n{count} writes got no verdict: {why}")?;
+        }
         self.network.fmt(out)?;
         self.notes.iter().try_for_each(|note| write!(out, "\nnote: {note}"))?;
         if let Some(reason) = &self.void {

@@ -92,6 +92,9 @@ traffic_block!(
         pub abandon_share: f64,
         #[serde(default)]
         pub bad_invite_share: f64,
+/// Joiners share connections to their homes, so that one machine can keep a crowd waiting.
+#[serde(default)]
+pub cheap: bool,
         pub locator: Option<LocatorShares>,
         #[serde(default)]
         pub stale_depth: Vec<StaleDepth>,

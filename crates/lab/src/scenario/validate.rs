@@ -189,6 +189,7 @@ fn network(place: &Place, network: &Network) -> Checked {
     place.within("site_rtt_ms", network.site_rtt_ms, round_trip_ms())?;
     place.within("replica_rtt_ms", network.replica_rtt_ms, round_trip_ms())?;
     place.within("client_rtt_ms", network.client_rtt_ms, round_trip_ms())?;
+    place.within("client_loss_share", network.client_loss_share, SHARE)?;
     let (mut names, mut pinned) = (BTreeSet::new(), BTreeSet::new());
     for site in &network.sites {
         place.require(names.insert(&site.name), "sites", "two sites have one name")?;

@@ -27,6 +27,7 @@ pub struct Network {
     pub site_rtt_ms: f64,
     pub replica_rtt_ms: f64,
     pub client_rtt_ms: f64,
+    pub client_loss_share: f64,
     pub sites: Vec<Site>,
     pub links: Vec<Link>,
 }
