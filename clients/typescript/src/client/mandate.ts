@@ -1,5 +1,6 @@
 // What the owner holds a handoff's source to. The target takes no copy that lacks one of these commits.
 
+import { isChannel } from "../rules/channels.js";
 import { LIMITS } from "../rules/limits.js";
 import { indexOf } from "../rules/positions.js";
 import { headersIn, verifyHeads, vouched } from "../verify/statement.js";
@@ -45,7 +46,11 @@ function missingCircles({ requester }: GroupParts, held: readonly Held[], presen
   const isLeft = ({ stream, position }: Held) =>
     leaves.some((it) => it.stream === stream && it.landings.some((at) => indexOf(at.position) >= position));
   const shown = new Set(present.heads.map(({ stream }) => stream));
-  return [...new Set(held.filter((it) => !shown.has(it.stream) && !isLeft(it)).map(({ stream }) => stream))];
+  return [
+    ...new Set(
+      held.filter((it) => !isChannel(it.stream) && !shown.has(it.stream) && !isLeft(it)).map(({ stream }) => stream),
+    ),
+  ];
 }
 
 /** Adds the present heads, and all that `tenure` has signed for the user. Seals vouch for earlier tenures' heads. */

@@ -40,7 +40,8 @@ impl Group {
         let knowledge = &*self.knowledge();
         let (heads, writes) = (&knowledge.reader.heads, &knowledge.writes);
         let held = heads.all().filter(|it| it.tenure() == tenure).map(|it| it.head.stream);
-        let mut held = BTreeSet::from_iter(held.filter(|it| *it != self.id().stream()));
+        let mut held =
+            BTreeSet::from_iter(held.filter(|it| *it != self.id().stream() && !it.is_channel()));
         for leave in writes.record.all().iter().filter(|it| it.meant() == Some(&Content::Leave)) {
             let last = heads.latest(leave.stream).map(|head| head.position);
             if leave

@@ -316,6 +316,12 @@ fn a_circle_that_was_erased_unknown_to_the_owners_device_stops_no_handoff_once_s
         scene.owner.snapshot().await.unwrap();
         scene.device(&key_of("owner"), Options::default()).group.leave(circle).await.unwrap();
         scene.owner.leave(scene.circle(&[]).await).await.unwrap();
+        // No snapshot lists a channel unasked.
+        scene
+            .owner
+            .send_text(scene.owner.create_channel("news", Policy::Full).await.unwrap(), "hello")
+            .await
+            .unwrap();
         sleep(seconds(400)).await;
         let second = scene.site("second").await;
         let asked = scene.owner.hand_off(&second.hint()).await;
