@@ -94,6 +94,7 @@ async fn start(directory: &Path, replicas: usize) -> Result<Hint> {
             replica,
             replicas: addresses.clone(),
             sealed_directory: None,
+            placement: <_>::default(),
             directory,
             logs: Config::LOGS_DEFAULT,
             registrations: Allow::Anyone,

@@ -147,7 +147,8 @@ impl Upgrade {
             [config.directory(own), config.sealed_directory(own)],
             "stop every replica first",
         )?;
-        let listener = serve::listen(config.replicas[own].listener())?;
+        let listener =
+            serve::listen(config.replica(own).expect("it was chosen from the config").listener())?;
         let host = Host { disk, ..serve::host(&config, own, identity.clone())? };
         let (settings, board) = (serve::server_config(&config, own, key), Arc::<Board>::default());
         let options =

@@ -89,8 +89,10 @@ fn start(directory: &std::path::Path) -> Vec<Replica> {
             let host = system_host(NetOptions::server(identity.clone()));
             for number in 0..LOGS {
                 let directory = directory.join(format!("{replica}-{number}"));
-                let (server, addresses) = (identity.key(), addresses.clone());
-                let config = Config { number, logs: 3, server, replica, addresses, directory };
+                let (server, members) =
+                    (identity.key(), guildhall_log::voters_at(addresses.iter().map(|it| &**it)));
+                let config =
+                    Config { number, logs: 3, server, replica, members, command_set: 1, directory };
                 let log = Log::open(host.clone(), config, Sink::default()).await.unwrap();
                 log.settle(guildhall_log::Doubt::New);
                 logs.push(log);

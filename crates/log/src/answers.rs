@@ -11,13 +11,15 @@ use openraft::raft::{AppendEntriesRequest, AppendError, TransferLeaderRequest, V
 use tokio::time::{Instant, timeout};
 
 use crate::entry::count_through;
-use crate::gate::Standing;
+use crate::gate::{Report, Standing};
 use crate::orders::Order;
 use crate::replica::Replica;
 use crate::timing::{HEARTBEAT, SLOW_SYNC};
 use crate::wal::Progress;
-use crate::wire::{Ack, Answer, Append, Letter, Purpose, Request, Unreadable, frame_prefix};
-use crate::{deltas, follower_commit, proposals, reads, votes};
+use crate::wire::{
+    Ack, Answer, Append, Letter, PIECE_BYTES, Purpose, Request, Unreadable, frame_prefix,
+};
+use crate::{changes, deltas, follower_commit, proposals, reads, votes};
 
 /// A replica with more entries than this left to apply would be a slow leader.
 const BACKLOG_ENTRIES_MAX: u64 = 256;
@@ -36,8 +38,7 @@ pub async fn respond(replica: Arc<Replica>, message: Bytes) -> Response {
     let Letter { from, to, nonce, .. } = letter;
     drop(message);
     let peer = usize::from(from);
-    let is_ours =
-        usize::from(to) == replica.config.replica && replica.config.peers().any(|p| p == peer);
+    let is_ours = usize::from(to) == replica.config.replica && from != to;
     if !is_ours || !letter.body.is_sound(from) || replica.state.lock().stopped {
         return stream::empty().boxed();
     }
@@ -76,10 +77,10 @@ async fn answer(
         }
         Request::Append(request) => append(replica, peer, request).await,
         Request::Transfer { ballot, to, last } => {
-            // The chosen replica campaigns, which it may not do while it is behind.
+            // The chosen replica campaigns, which it may not do while it is behind, or no voter.
             let is_chosen = usize::from(to) == replica.config.replica;
-            let raft =
-                replica.raft().filter(|_| !is_chosen || replica.state.lock().is_caught_up())?;
+            let may_lead = replica.is_voter(to.into()) && replica.state.lock().is_caught_up();
+            let raft = replica.raft().filter(|_| !is_chosen || may_lead)?;
             let request =
                 TransferLeaderRequest::new(ballot.into(), to.into(), last.map(Into::into));
             raft.handle_transfer_leader(request).await.ok()?.ok().map(|()| Answer::Done)
@@ -89,7 +90,7 @@ async fn answer(
             proposals::commit_as_leader(replica, batch).await.map(|()| Answer::Done)
         }
         Request::ReadIndex { term } => {
-            reads::read_index_in(replica, term).await.map(Answer::ReadIndex)
+            reads::read_index_for(replica, peer, term).await.map(Answer::ReadIndex)
         }
         request @ (Request::Manifest | Request::ManifestAfter(_)) => {
             let (mark, build) = replica.order(Order::Manifest).await?;
@@ -99,10 +100,23 @@ async fn answer(
                 _ => build(),
             };
             let manifest = replica.host.threads.bulk(build).await;
-            *rest = stream::iter([frame_prefix(manifest.len()).to_vec().into(), manifest]).boxed();
+            let (size, starts) = (manifest.len(), (0..manifest.len()).step_by(PIECE_BYTES));
+            let pieces =
+                starts.map(move |start| manifest.slice(start..size.min(start + PIECE_BYTES)));
+            let frames =
+                pieces.flat_map(|piece| [frame_prefix(piece.len()).to_vec().into(), piece]);
+            *rest = stream::iter(frames.chain([frame_prefix(0).to_vec().into()])).boxed();
             Some(Answer::Manifest(mark))
         }
         Request::Ping | Request::Probe(_) => Some(Answer::Done),
+        Request::Plan(plan) => {
+            changes::take_plan(replica, plan);
+            Some(Answer::Done)
+        }
+        Request::Stopping => {
+            changes::put_in_order(replica).await;
+            Some(Answer::Done)
+        }
         Request::CallBack => replica.call(peer, Request::Ping, WAIT_LIMIT).await.ok(),
         Request::Watch => {
             let route =
@@ -115,18 +129,18 @@ async fn answer(
 
 /// Answered even while starting, but only once all that it covers is synced. A damaged replica
 /// has no answer, so that no peer starts on its word.
-async fn standing(replica: &Replica, peer: usize) -> Option<Standing> {
+async fn standing(replica: &Replica, peer: usize) -> Option<Report> {
     if replica.wal.progress().damaged {
         return None;
     }
     replica.peer_started[peer].notify_one();
     replica.state.lock().starts[peer] += 1;
-    let standing = own_standing(replica);
+    let report = own_report(replica);
     replica.wal.sync().await;
-    Some(standing)
+    Some(report)
 }
 
-pub fn own_standing(replica: &Replica) -> Standing {
+pub fn own_report(replica: &Replica) -> Report {
     // The stage is read first, since the stamp comes before the opening.
     let (stage, awaited, has_found_loss) = {
         let gate = &replica.state.lock().gate;
@@ -134,11 +148,12 @@ pub fn own_standing(replica: &Replica) -> Standing {
     };
     // The term is read last, so that it is no older than the last entry.
     let Progress { last, is_own, is_copy, watermark, .. } = replica.wal.progress();
+    let memberships = replica.wal.memberships();
     let lineage = replica.wal.lineage();
     let (history, offer) = (lineage.history, lineage.best_offer());
     let term = replica.wal.ballot().term;
     let is_recording_loss = has_found_loss && replica.losses.unrecorded().is_some();
-    Standing {
+    let standing = Standing {
         is_recording_loss,
         last,
         is_own,
@@ -149,11 +164,13 @@ pub fn own_standing(replica: &Replica) -> Standing {
         history,
         offer,
         term,
-    }
+    };
+    Report { standing, memberships }
 }
 
 async fn append(replica: &Replica, leader: usize, append: Append) -> Option<Answer> {
-    let Append { ballot, previous, mut entries, committed, purpose, omitted } = append;
+    let Append { ballot, previous, mut entries, committed, purpose, omitted, membership } = append;
+    membership.inspect(|placed| replica.learn(placed));
     let raft = replica.raft()?;
     // Noted before the entries are synced, so that a slow disk does not look like silence.
     if ballot.term >= replica.wal.ballot().term {
@@ -203,6 +220,7 @@ fn ack(replica: &Replica) -> Ack {
     let longest_write_ms = replica.wal.longest_write(WAIT_LIMIT).as_millis() as u32;
     let state = replica.state.lock();
     let can_lead = backlog < BACKLOG_ENTRIES_MAX
+        && replica.is_voter(replica.config.replica)
         && state.is_caught_up()
         && !state.has_resigned()
         && state.checkpoint_error.is_none();
@@ -211,5 +229,12 @@ fn ack(replica: &Replica) -> Ack {
         && !state.delays.is_late()
         // An idle log can rest only under its preferred leader, and adds nothing to its queues.
         && (state.is_idle() || state.delays.lag() < HEARTBEAT);
-    Ack { can_lead, would_lead, is_held_up: state.complaints.is_held_up, longest_write_ms }
+    Ack {
+        can_lead,
+        would_lead,
+        is_held_up: state.complaints.is_held_up,
+        longest_write_ms,
+        is_whole: state.is_caught_up() && replica.wal.progress().is_original(),
+        command_set: replica.config.command_set,
+    }
 }

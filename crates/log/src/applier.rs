@@ -63,12 +63,12 @@ impl<M: Machine> Applier<M> {
         machine: M,
         mark: Mark,
     ) -> Self {
-        plan_trim(&replica, mark);
+        plan_trim(&replica, &mark);
         Self {
             replica,
             proposals,
             machine,
-            applied: mark,
+            applied: mark.clone(),
             saved: mark,
             saving: None,
             trims: Trims::default(),
@@ -126,7 +126,7 @@ impl<M: Machine> Applier<M> {
             assert_eq!(entry.position.index, next_index, "entries are applied once each, in order");
             self.unsaved_weight += entry.weight();
             let mut gave_way = false;
-            if let Some(content) = entry.content {
+            if let Some(content) = entry.stamped() {
                 self.applied.time = self.applied.time.max(content.time);
                 // No reader may see a command from a time that `now` has not reached.
                 self.replica.time.lock().reach(self.applied.time);
@@ -153,6 +153,7 @@ impl<M: Machine> Applier<M> {
                 self.answers.extend(callers.map(|callers| (callers, outcomes)));
             }
             self.applied.position = Some(entry.position);
+            self.applied.membership = entry.membership().or(self.applied.membership.take());
             if gave_way {
                 self.publish();
             }
@@ -202,10 +203,10 @@ impl<M: Machine> Applier<M> {
         match order {
             Order::Checkpoint(done) => {
                 self.save_all().await;
-                let _ = done.send(self.saved);
+                let _ = done.send(self.saved.clone());
             }
             Order::Manifest(done) => {
-                let _ = done.send((self.applied, self.machine.manifest()));
+                let _ = done.send((self.applied.clone(), self.machine.manifest()));
             }
             Order::Fetch(manifest, from, done) => {
                 let fetch = unless_outdated(&self.replica, self.machine.fetch(manifest, from));
@@ -215,9 +216,9 @@ impl<M: Machine> Applier<M> {
                 self.finish_checkpoint().await;
                 if mark.position > self.applied.position {
                     self.machine.install(*staged.downcast().expect("this machine staged it"));
-                    self.applied = mark;
                     self.replica.time.lock().reach(mark.time);
                     self.replica.losses.record(mark.loss_term);
+                    self.applied = mark;
                     self.proposals.abandon();
                     self.publish();
                 }
@@ -248,7 +249,8 @@ impl<M: Machine> Applier<M> {
 
     fn begin_checkpoint(&mut self) {
         let (sender, result) = oneshot::channel();
-        let trim = Trim::new(self.applied, self.unsaved_weight, self.machine.awaits_erasure());
+        let trim =
+            Trim::new(self.applied.clone(), self.unsaved_weight, self.machine.awaits_erasure());
         let mark = self.applied.encode(self.replica.wal.progress().history);
         let save = self.machine.checkpoint(mark);
         let _task = Task::spawn(save.map(|saved| _ = sender.send(saved)));
@@ -264,7 +266,7 @@ impl<M: Machine> Applier<M> {
         match &result {
             Ok(()) => {
                 self.machine.checkpoint_saved();
-                (self.saved, self.retry_at) = (trim.mark, None);
+                (self.saved, self.retry_at) = (trim.mark.clone(), None);
                 self.trims.push(trim);
                 self.release_trims();
             }
@@ -278,7 +280,7 @@ impl<M: Machine> Applier<M> {
 
     fn release_trims(&mut self) {
         if let Some(mark) = self.trims.release(|| refill::awaits_refill(&self.replica)) {
-            plan_trim(&self.replica, mark);
+            plan_trim(&self.replica, &mark);
         }
     }
 
@@ -333,7 +335,7 @@ fn unless_outdated<T>(
     }
 }
 
-fn plan_trim(replica: &Replica, checkpoint: Mark) {
-    let wait = if replica.config.is_alone() { Duration::ZERO } else { timing::TRIM_AFTER };
+fn plan_trim(replica: &Replica, checkpoint: &Mark) {
+    let wait = if replica.peers().is_empty() { Duration::ZERO } else { timing::TRIM_AFTER };
     replica.state.lock().trims.extend(checkpoint.position.map(|at| (Instant::now() + wait, at)));
 }

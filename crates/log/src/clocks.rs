@@ -1,15 +1,17 @@
-//! The three replicas' wall clocks, as far as this one has heard them.
+//! The replicas' wall clocks, as far as this one has heard them.
 
 use std::time::Duration;
 
 use tokio::time::Instant;
+
+use crate::membership::REPLICAS_MAX;
 
 /// An older reading may come from a clock that has been set right since.
 pub const READING_LIFETIME: Duration = Duration::from_secs(3);
 
 pub struct Clocks {
     alone: bool,
-    heard: [Option<Heard>; 3],
+    heard: [Option<Heard>; REPLICAS_MAX],
 }
 
 /// A peer's last message.
@@ -29,23 +31,28 @@ pub struct Bounds {
 
 impl Clocks {
     pub fn new(alone: bool) -> Self {
-        Self { alone, heard: [None; 3] }
+        Self { alone, heard: [None; REPLICAS_MAX] }
+    }
+
+    pub fn set_alone(&mut self, alone: bool) {
+        self.alone = alone;
     }
 
     pub fn hear(&mut self, peer: usize, wall: Duration, median: Option<Duration>) {
         self.heard[peer] = Some(Heard { wall, median, at: Instant::now() });
     }
 
-    /// The middle one of three clocks, given this replica's own, if it hears both peers itself.
+    /// The middle one of the clocks, given this replica's own, if it hears at least two peers itself.
     pub fn median(&self, wall: Duration) -> Option<Duration> {
-        let mut peers = (0..3).filter_map(|peer| self.of(peer));
-        let (one, other) = (peers.next()?.wall, peers.next()?.wall);
-        Some(wall.clamp(one.min(other), one.max(other)))
+        let peers = (0..REPLICAS_MAX).filter_map(|peer| Some(self.of(peer)?.wall));
+        let mut clocks = Vec::from_iter(peers.chain([wall]));
+        clocks.sort_unstable();
+        (clocks.len() >= 3).then(|| clocks[(clocks.len() - 1) / 2])
     }
 
     /// A follower hears only its leader, so it takes the median from there.
     pub fn bounds(&self, wall: Duration) -> Option<Bounds> {
-        let peer = (0..3).find_map(|peer| self.of(peer));
+        let peer = (0..REPLICAS_MAX).find_map(|peer| self.of(peer));
         match self.alone.then_some(wall).or(self.median(wall)).or_else(|| peer?.median) {
             Some(time) => Some(Bounds { earliest: time, latest: time }),
             None => {

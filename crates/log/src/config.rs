@@ -2,12 +2,12 @@
 
 use std::io;
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use guildhall_host::{ServerKey, is_device_error};
 
 use crate::entry::Mark;
 use crate::history::History;
+use crate::membership::{Members, REPLICAS_MAX, planned_voters};
 
 /// Which replica of which log this is.
 #[derive(Clone, Debug)]
@@ -18,10 +18,13 @@ pub struct Config {
     pub logs: u8,
     /// The key that all replicas prove.
     pub server: ServerKey,
-    /// This replica's index in `addresses`.
+    /// This replica's number in `members`.
     pub replica: usize,
-    /// One address or three, by replica index. They may change between starts.
-    pub addresses: Vec<Arc<str>>,
+    /// Where the replicas are, which may change between starts. It is also the plan of a log that
+    /// has none yet, or has one replica.
+    pub members: Members,
+    /// The newest set of commands that this release can apply. One that adds a kind raises it.
+    pub command_set: u32,
     /// Where this log alone keeps its entries.
     pub directory: PathBuf,
 }
@@ -46,40 +49,23 @@ impl Config {
     }
 
     pub(crate) fn check(&self) -> Result<(), OpenError> {
-        match self.addresses.len() {
-            count @ (1 | 3) if self.replica < count => Ok(()),
-            count => Err(OpenError::Replicas { replica: self.replica, count }),
-        }
-    }
-
-    pub(crate) fn is_alone(&self) -> bool {
-        self.addresses.len() == 1
-    }
-
-    pub(crate) fn peers(&self) -> impl Iterator<Item = usize> + use<> {
-        let replica = self.replica;
-        (0..self.addresses.len()).filter(move |peer| *peer != replica)
-    }
-
-    /// The replicas in the order in which they should lead, which differs from log to log.
-    pub(crate) fn succession(&self) -> impl Iterator<Item = usize> + use<> {
-        let (first, count) = (usize::from(self.number), self.addresses.len());
-        (0..count).map(move |step| (first + step) % count)
+        let is_sound = self.members.contains_key(&self.replica)
+            && self.members.keys().all(|number| *number < REPLICAS_MAX)
+            && !planned_voters(&self.members).is_empty();
+        is_sound.then_some(()).ok_or(OpenError::Replicas { replica: self.replica })
     }
 }
 
 /// Why a log did not open. Its files are left as they were.
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
-    /// The addresses or the index make no sense.
+    /// The members make no sense.
     #[error(
-        "a log has 1 or 3 replicas, counted from 0; this would be replica {replica} of {count}"
+        "a log needs a voter, numbers below {REPLICAS_MAX}, and this replica, {replica}, among them"
     )]
     Replicas {
-        /// The configured index.
+        /// The configured number.
         replica: usize,
-        /// How many addresses were given.
-        count: usize,
     },
     /// A later release wrote the files.
     #[error("{} has format version {version}; run the newer release that wrote it", path.display())]
@@ -105,20 +91,6 @@ pub enum OpenError {
     Foreign {
         /// The log's directory.
         directory: PathBuf,
-    },
-    /// The files were made for another number of replicas.
-    #[error(
-        "{} was made for {first} replicas, and the configuration has {now}. Three cannot become one. \
-        One becomes three only as replica 0, beside two that are empty",
-        directory.display()
-    )]
-    Resized {
-        /// The log's directory.
-        directory: PathBuf,
-        /// The number in its files.
-        first: u8,
-        /// The number in the configuration.
-        now: u8,
     },
     /// The machine's checkpoint comes from a log that has nothing in common with this one.
     #[error(

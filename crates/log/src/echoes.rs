@@ -8,12 +8,13 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use crate::entry::{CommandBatch, Entry};
+use crate::entry::{CommandBatch, Content, Entry};
+use crate::membership::REPLICAS_MAX;
 
 #[derive(Default)]
 pub struct Echoes {
     /// The origin of each peer's last proposal, unless it has lacked a batch since.
-    pub origins: Mutex<[Option<u64>; 3]>,
+    pub origins: Mutex<[Option<u64>; REPLICAS_MAX]>,
     /// This replica's batches that callers still wait for.
     own: Mutex<BTreeMap<(u64, u64), Arc<CommandBatch>>>,
 }
@@ -50,6 +51,9 @@ fn batches_of(
     entries: &mut [Entry],
     origin: Option<u64>,
 ) -> impl Iterator<Item = &mut Arc<CommandBatch>> {
-    let batches = entries.iter_mut().flat_map(|entry| &mut entry.content).map(|it| &mut it.batch);
+    let batches = entries.iter_mut().filter_map(|entry| match &mut entry.content {
+        Content::Batch(stamped) => Some(&mut stamped.batch),
+        _ => None,
+    });
     batches.filter(move |batch| Some(batch.origin) == origin)
 }

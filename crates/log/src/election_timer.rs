@@ -20,7 +20,6 @@ const POLL: Duration = Duration::from_millis(10);
 const OVERSLEPT: Duration = Duration::from_millis(50);
 /// How long the preferred leader must have been well before it is handed the log.
 const STEADY_FOR: Duration = Duration::from_secs(3);
-const HAND_OVER_LAG_ENTRIES_MAX: u64 = 32;
 /// How long a replica that stepped down is not handed the log back.
 const RESIGNED_FOR: Duration = Duration::from_secs(30);
 
@@ -52,6 +51,7 @@ impl ElectionTimer {
     /// Does what is due, and says when to look again.
     async fn look(&mut self) -> Instant {
         let (replica, now) = (self.replica.clone(), Instant::now());
+        replica.time.lock().clocks.set_alone(replica.is_sole_voter());
         let (overdue_at, is_handing_over) =
             replica.update(|state| (state.overdue_at(), state.is_handing_over));
         let raft = replica.raft();
@@ -86,7 +86,7 @@ impl ElectionTimer {
         let plans =
             [state.next_heartbeat_at, next_trim_at, is_trimming.then_some(now + CAMPAIGN_AGAIN)];
         let check_at = match overdue_at.filter(|at| *at > now) {
-            _ if replica.config.is_alone() && !*replica.leads.borrow() => now + POLL,
+            _ if replica.is_sole_voter() && !*replica.leads.borrow() => now + POLL,
             Some(overdue_at) => overdue_at,
             None if replica.service() == Service::Refusing => now + CAMPAIGN_AGAIN,
             None => now + POLL,
@@ -112,14 +112,19 @@ impl ElectionTimer {
 
     fn should_campaign(&self, state: &mut State) -> bool {
         let (config, now) = (&self.replica.config, Instant::now());
-        let others = config.succession().filter(|peer| Some(*peer) != state.ballot.leader());
-        let ahead = others.take_while(|peer| *peer != config.replica).count() as u32;
-        let rank = if state.has_resigned() { 2 } else { ahead };
+        let line = self.replica.succession();
+        // Who is no voter by its own newest membership may have been counted out by whoever starts.
+        if !line.contains(&config.replica) {
+            return false;
+        }
+        let others = line.iter().filter(|peer| Some(**peer) != state.ballot.leader());
+        let ahead = others.take_while(|peer| **peer != config.replica).count();
+        let rank = if state.has_resigned() { line.len() - 1 } else { ahead } as u32;
         let stagger = state.delays.stretch(rank * CAMPAIGN_STAGGER);
         // Whoever is ahead in line must be heard first, or the votes would split again and again.
         let turn = rank * state.delays.round_trip();
         let is_overdue = state.overdue_at().is_none_or(|at| now >= at + stagger + turn);
-        let due = (config.is_alone() || is_overdue)
+        let due = (line.len() == 1 || is_overdue)
             && now >= state.campaign_after + turn
             && state.is_caught_up()
             && !state.is_saving_ballot
@@ -146,13 +151,13 @@ impl ElectionTimer {
     /// The log's preferred leader, if this replica leads in its place and it can take over at once.
     fn better_leader(&self) -> Option<usize> {
         let replica = &self.replica;
-        let preferred = replica.config.succession().next()?;
+        let preferred = *replica.succession().first()?;
         let held = count_through(replica.wal.progress().last);
         let follower = replica.state.lock().followers[preferred];
         let is_better = *replica.leads.borrow()
             && Instant::now() >= self.hand_over_after
             && follower.willing_for().is_some_and(|span| span >= STEADY_FOR)
-            && follower.matched + HAND_OVER_LAG_ENTRIES_MAX >= held;
+            && follower.is_level_with(held);
         is_better.then_some(preferred)
     }
 
@@ -190,7 +195,8 @@ pub async fn step_down(replica: &Replica) {
         state.resigned_until = Some(Instant::now() + RESIGNED_FOR);
         // A follower that runs late declines to lead. It is still a quicker successor than an election.
         let silence = state.delays.stretch(CAMPAIGN_AFTER);
-        let followers = replica.config.peers().map(|peer| (peer, &state.followers[peer]));
+        let followers =
+            replica.other_voters().into_iter().map(|peer| (peer, &state.followers[peer]));
         followers
             .filter(|(_, it)| it.heard_at.is_some_and(|at| at.elapsed() < silence))
             .max_by_key(|(_, it)| (it.willing_for().is_some(), it.matched))

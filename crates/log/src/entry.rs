@@ -7,20 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::history::History;
-
-/// Names an entry. Of two logs, the one whose last position is less is behind.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Position {
-    /// That of the leader which made it.
-    pub term: u64,
-    /// Counted from 0.
-    pub index: u64,
-}
-
-/// How many entries there are up to and including `last`.
-pub fn count_through(last: Option<Position>) -> u64 {
-    last.map_or(0, |last| last.index + 1)
-}
+use crate::membership::{Membership, Placed};
+pub use crate::position::{Position, count_through};
 
 /// A replica's vote in its current term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,10 +72,23 @@ impl fmt::Display for Stamped {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Content {
+    /// A new leader's first entry.
+    Blank,
+    Batch(Stamped),
+    Membership(Arc<Membership>),
+}
+
+impl fmt::Display for Content {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Debug::fmt(self, formatter)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {
     pub position: Position,
-    /// A new leader's first entry has none.
-    pub content: Option<Stamped>,
+    pub content: Content,
 }
 
 /// Roughly what a command takes in memory.
@@ -96,31 +97,49 @@ pub fn command_weight(command: &Bytes) -> usize {
 }
 
 impl Entry {
+    pub fn stamped(&self) -> Option<&Stamped> {
+        if let Content::Batch(stamped) = &self.content { Some(stamped) } else { None }
+    }
+
+    pub fn membership(&self) -> Option<Placed> {
+        let Content::Membership(membership) = &self.content else { return None };
+        Some(Placed { position: Some(self.position), membership: membership.clone() })
+    }
+
     /// Roughly what the entry takes in memory, which is more than on disk.
     pub fn weight(&self) -> usize {
-        let commands = self.content.iter().flat_map(|content| &content.batch.commands);
+        let commands = self.stamped().into_iter().flat_map(|content| &content.batch.commands);
         128 + commands.map(command_weight).sum::<usize>()
     }
 }
 
 /// How far a machine has applied.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
     pub position: Option<Position>,
     pub time: u32,
     /// The latest loss that the machine was told of, or 0.
     pub loss_term: u64,
+    /// The last that an entry held, if any has.
+    pub membership: Option<Placed>,
 }
 
 impl Mark {
-    pub const VERSION: u8 = 3;
+    pub const VERSION: u8 = 4;
 
     /// As a checkpoint keeps it, with the history that the checkpoint is of.
-    pub fn encode(self, history: Option<History>) -> Vec<u8> {
+    pub fn encode(&self, history: Option<History>) -> Vec<u8> {
         bcs::to_bytes(&(Self::VERSION, self, history)).expect("a mark has a fixed shape")
     }
 
     pub fn decode(bytes: &[u8]) -> Option<(Self, Option<History>)> {
-        bcs::from_bytes(bytes.strip_prefix(&[Self::VERSION])?).ok()
+        match bytes.split_first()? {
+            (&Self::VERSION, mark) => bcs::from_bytes(mark).ok(),
+            (3, mark) => {
+                let (position, time, loss_term, history) = bcs::from_bytes(mark).ok()?;
+                Some((Self { position, time, loss_term, membership: None }, history))
+            }
+            _ => None,
+        }
     }
 }

@@ -56,7 +56,7 @@ pub async fn watch_proposal(replica: &Replica, route: Route, batch: &CommandBatc
         sleep(patience).await;
         let (limit, padding) = (patience / QUICKER, bytes::Bytes::from(vec![0; size]));
         let probe = |peer| replica.call(peer, Request::Probe(padding.clone()), WAIT_LIMIT).boxed();
-        let others = replica.config.peers().filter(|peer| *peer != route.leader);
+        let others = replica.other_voters().into_iter().filter(|peer| *peer != route.leader);
         let probes = Vec::from_iter(others.map(probe));
         if !probes.is_empty()
             && replica.wal.longest_write(WAIT_LIMIT) < limit

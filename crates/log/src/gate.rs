@@ -1,33 +1,70 @@
 //! The start rule's decisions, free of I/O.
 //!
 //! A replica cannot tell an old or empty disk from a good one. So at every start it learns from
-//! both peers the most that it could have promised, and behaves as if it had:
+//! its peers the most that it could have promised, and behaves as if it had:
 //!
 //! 1. Once a peer has reached it at its address, which a second process of its number lacks, it
 //!    draws a nonce, and counts only answers that echo it.
-//! 2. It asks both peers for their term and last position, before it votes or acknowledges.
+//! 2. Before it votes or acknowledges, it asks for their term and last position. It needs the voters
+//!    and joining learners of the newest membership that anyone knows to be committed, and of each later one.
 //! 3. It durably adopts the highest term, with its vote in that term spent.
 //! 4. It votes for no log that is behind the best reported, its own included.
 //! 5. It serves nobody until its synced log is not behind that. If it is behind and leaderless,
-//!    and both peers say that they no longer have as much, it starts again.
+//!    and its peers say that they no longer have as much, it starts again.
 //!
-//! The sixth step is kept in `raft`: a leader commits only what its own disk holds, and lowers a
-//! follower's match index when that rejects an entry. `follower_commit` adds a seventh: a replica
-//! that answers its leader's question no longer commits by what that leader reported.
+//! The sixth step is kept in `raft`: a leader commits only what its own disk holds, lowers a
+//! follower's match index when that rejects an entry, and sends a learner only what is committed.
+//! `follower_commit` adds a seventh: a replica that answers its leader's question no longer commits
+//! by what that leader reported.
 //!
-//! That is enough while two replicas have their original files, of one history. `verdict` says whether they do.
+//! That is enough while enough voters have their original files, of one history. `verdict` says whether they do.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use crate::Config;
 use crate::entry::Position;
 use crate::history::History;
+use crate::membership::{Memberships, Placed};
 use crate::watermarks::{Watermark, Watermarks};
 
 /// A replica's answer to a starting peer. All that it describes is synced.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[doc(hidden)]
+pub struct Report {
+    pub(crate) standing: Standing,
+    pub(crate) memberships: Memberships,
+}
+
+impl Report {
+    pub(crate) fn is_sound(&self) -> bool {
+        self.memberships.iter().all(|it| it.membership.is_sound())
+    }
+}
+
+/// The newest membership that any of `reports` knows to be committed, and each later one, in order.
+pub fn memberships_that_count<'a>(
+    reports: impl Iterator<Item = &'a Report> + Clone,
+) -> Vec<Placed> {
+    // A replica with no entries has only its config to go by.
+    let has_begun = reports.clone().any(|it| it.standing.last.is_some());
+    let reports = reports.filter(|it| it.standing.last.is_some() || !has_begun);
+    let floor = reports.clone().map(|it| it.memberships.committed.position).max().flatten();
+    #[cfg(feature = "planted")]
+    let floor = match crate::planted::has(crate::planted::Fault::AskNewestVoters) {
+        true => reports.clone().map(|it| it.memberships.newest().position).max().flatten(),
+        false => floor,
+    };
+    let all = reports.flat_map(|it| it.memberships.iter());
+    let mut counting = Vec::from_iter(all.filter(|it| it.position >= floor).cloned());
+    counting.sort_by_key(|it| it.position);
+    counting.dedup();
+    counting
+}
+
+/// What a replica knows of its own disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Standing {
     pub term: u64,
     pub last: Option<Position>,
@@ -60,12 +97,27 @@ impl Standing {
     }
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Gate {
     nonce: u64,
-    answers: BTreeMap<usize, Option<Standing>>,
+    replica: usize,
+    configured: BTreeSet<usize>,
+    whom: Whom,
+    own: Report,
+    answers: BTreeMap<usize, Report>,
+    /// Those that the operator has given up.
+    lost: BTreeSet<usize>,
     stage: Stage,
     has_found_loss: bool,
+}
+
+/// Whose answers a start needs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Whom {
+    #[default]
+    Electorate,
+    /// The disks are in doubt, so a learner's may be the best, and a new name must leave nobody behind.
+    Members,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,9 +132,9 @@ pub enum Stage {
 }
 
 impl Gate {
-    pub fn new(nonce: u64, peers: impl Iterator<Item = usize>) -> Self {
-        let answers = peers.map(|peer| (peer, None)).collect();
-        Self { nonce, answers, stage: Stage::Asking, has_found_loss: false }
+    pub fn new(nonce: u64, config: &Config, own: Report, whom: Whom) -> Self {
+        let (replica, configured) = (config.replica, config.members.keys().copied().collect());
+        Self { nonce, replica, configured, own, whom, ..Self::default() }
     }
 
     pub fn nonce(&self) -> u64 {
@@ -93,38 +145,75 @@ impl Gate {
         self.stage
     }
 
-    pub fn hear(&mut self, peer: usize, echo: u64, standing: Standing) {
-        if let Some(answer @ None) = self.answers.get_mut(&peer).filter(|_| echo == self.nonce) {
-            *answer = Some(standing);
+    /// A peer's later answer replaces its earlier one.
+    pub fn hear(&mut self, peer: usize, echo: u64, report: Report) {
+        if echo == self.nonce && self.stage == Stage::Asking && !self.lost.contains(&peer) {
+            self.answers.insert(peer, report);
         }
     }
 
-    pub fn waiting_for(&self) -> Vec<usize> {
-        self.answers.iter().filter(|(_, answer)| answer.is_none()).map(|(peer, _)| *peer).collect()
+    /// Goes on without these, as if their disks were empty.
+    pub fn give_up(&mut self, lost: BTreeSet<usize>) {
+        self.lost = lost.into_iter().filter(|it| !self.answers.contains_key(it)).collect();
     }
 
-    /// The term in which to spend this replica's vote, once both peers have answered.
+    pub fn lost(&self) -> &BTreeSet<usize> {
+        &self.lost
+    }
+
+    /// See [`memberships_that_count`].
+    pub fn memberships(&self) -> Vec<Placed> {
+        #[cfg(feature = "planted")]
+        if crate::planted::has(crate::planted::Fault::SkipStartRule) {
+            return Vec::new();
+        }
+        memberships_that_count(self.answers.values().chain([&self.own]))
+    }
+
+    /// The peers without whose answers this replica cannot start, for all that it knows so far.
+    pub fn needed(&self) -> BTreeSet<usize> {
+        let mut needed = BTreeSet::new();
+        for Placed { position, membership } in self.memberships() {
+            needed.extend(membership.electorate());
+            if self.whom == Whom::Members {
+                needed.extend(membership.members.keys());
+                needed.extend(self.configured.iter().filter(|_| position.is_none()));
+            }
+            #[cfg(feature = "planted")]
+            if crate::planted::has(crate::planted::Fault::AskNoJoiner) {
+                needed.retain(|it| !membership.joining.contains(it));
+            }
+        }
+        needed.retain(|it| *it != self.replica && !self.lost.contains(it));
+        needed
+    }
+
+    pub fn waiting_for(&self) -> Vec<usize> {
+        self.needed().into_iter().filter(|peer| !self.answers.contains_key(peer)).collect()
+    }
+
+    /// The term in which to spend this replica's vote, once all that it needs have answered.
     pub fn term_to_adopt(&self, own_term: u64) -> Option<u64> {
-        self.answers.values().try_fold(own_term, |term, answer| Some(term.max((*answer)?.term)))
+        let terms = self.standings().map(|it| it.term);
+        self.waiting_for().is_empty().then(|| terms.fold(own_term, u64::max))
     }
 
     /// The answers that have come, by peer.
-    pub fn answers(&self) -> BTreeMap<usize, Standing> {
-        self.answers.iter().filter_map(|(peer, answer)| Some((*peer, (*answer)?))).collect()
+    pub fn reports(&self) -> &BTreeMap<usize, Report> {
+        &self.answers
     }
 
     /// Whether a starting peer may have answered before it had heard that its disk has gone back.
     /// One that has passed its gate has heard all that anyone knew.
     pub fn has_hasty_answer(&self, known: Watermarks) -> bool {
-        self.answers.iter().any(|(peer, answer)| {
-            let is_starting = |it: &Standing| it.stage == Stage::Asking && it.is_original();
-            answer.filter(is_starting).is_some_and(|it| it.watermark < known.0[*peer])
+        self.answers.iter().any(|(peer, Report { standing: it, .. })| {
+            it.stage == Stage::Asking && it.is_original() && it.watermark < known.0[*peer]
         })
     }
 
     /// The answers that have come.
     pub fn standings(&self) -> impl Iterator<Item = Standing> {
-        self.answers.values().flatten().copied()
+        self.answers.values().map(|report| report.standing)
     }
 
     /// The position that this replica is catching up to, if the log had lost nothing up to there.
@@ -170,21 +259,32 @@ impl Gate {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::membership::Membership;
 
     fn at(term: u64, index: u64) -> Option<Position> {
         Some(Position { term, index })
     }
 
-    fn own(term: u64, last: Option<Position>) -> Standing {
-        Standing { term, last, is_own: true, ..Standing::default() }
+    fn own(term: u64, last: Option<Position>) -> Report {
+        let standing = Standing { term, last, is_own: true, ..Standing::default() };
+        Report { standing, memberships: Memberships::new(placed(0, &[0, 1, 2], &[])) }
+    }
+
+    fn placed(index: u64, voters: &[usize], joining: &[usize]) -> Placed {
+        let mut membership = Membership::founding(voters.iter().copied().collect());
+        membership.joining.extend(joining);
+        Placed { position: at(1, index), membership: membership.into() }
+    }
+
+    fn gate() -> Gate {
+        Gate { nonce: 7, own: own(1, at(1, 0)), ..Gate::default() }
     }
 
     #[test]
-    fn needs_both_answers_to_this_start() {
-        let mut gate = Gate::new(7, [1, 2].into_iter());
+    fn needs_every_voters_answer_to_this_start() {
+        let mut gate = gate();
         gate.hear(1, 7, own(4, None));
         gate.hear(2, 6, own(9, None));
-        gate.hear(0, 7, own(9, None));
         assert_eq!((gate.waiting_for(), gate.term_to_adopt(1)), (vec![2], None));
         gate.synced(at(9, 9));
         assert!(!gate.may_vote_for(at(9, 9)));
@@ -193,8 +293,25 @@ mod tests {
     }
 
     #[test]
+    fn a_voter_is_needed_until_its_removal_is_known_to_be_committed_and_a_joiner_at_once() {
+        let (mut gate, mut report) = (gate(), own(1, at(1, 9)));
+        for (change, waiting) in [
+            (placed(1, &[0, 1], &[]), vec![2]),
+            (placed(2, &[0, 1], &[3]), vec![3]),
+            (placed(3, &[0, 1], &[]), vec![3]),
+        ] {
+            report.memberships.push(change);
+            gate.hear(1, 7, report.clone());
+            assert_eq!(gate.waiting_for(), waiting);
+        }
+        report.memberships.commit(4);
+        gate.hear(1, 7, report);
+        assert_eq!(gate.waiting_for(), []);
+    }
+
+    #[test]
     fn holds_everyone_to_the_best_log_until_it_has_that_itself() {
-        let mut gate = Gate::new(7, [1, 2].into_iter());
+        let mut gate = gate();
         gate.hear(1, 7, own(3, at(2, 50)));
         gate.hear(2, 7, own(3, at(3, 10)));
         gate.adopted();

@@ -6,8 +6,8 @@
 //! has a provisional name, which a log leaves before it adds anything. Every message bears the name, and only a replica that
 //! has none takes another's.
 //!
-//! A new name needs all three replicas, so that none is left behind under the old one. Each first
-//! notes it durably as an offer. A replica takes the greatest offer once both peers have said that
+//! A new name needs all members, so that none is left behind under the old one. Each first
+//! notes it durably as an offer. A replica takes the greatest offer once all peers have said that
 //! it is their greatest too, and the others follow when they see it in use. Two cannot take different
 //! names: whoever took the lesser had not noted the greater by then, and never will.
 

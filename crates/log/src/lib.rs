@@ -4,10 +4,12 @@
 //!
 //! | Job | Modules |
 //! |---|---|
-//! | The start rule | `gate` decides, `start` carries it out |
+//! | The start rule | `gate` decides, `start` and `asking` carry it out |
+//! | Who the replicas are, and where | `membership`, `contacts` |
+//! | Changing the voters | `steward` decides, `changes` carries it out; with no leader, `overruling` |
 //! | Whether to serve, refill, hold or refuse | `verdict` |
 //! | Keeping two histories apart | `history`, `strangers` |
-//! | Fewer than two replicas with data of their own | `loss` |
+//! | Too few voters with data of their own | `loss` |
 //! | A disk that has gone back | `watermarks` |
 //! | Durable entries and votes | `wal` |
 //! | Callers' writes and reads | `proposals`, `next_round`, `rounds`, `reads` |
@@ -24,8 +26,11 @@
 
 mod answers;
 mod applier;
+mod asking;
+mod changes;
 mod clocks;
 mod config;
+mod contacts;
 mod delays;
 mod deltas;
 mod echoes;
@@ -41,12 +46,15 @@ mod lending;
 mod log;
 mod loss;
 mod machine;
+mod membership;
 mod next_round;
 mod orders;
 mod outages;
+mod overruling;
 mod pace;
 #[cfg(feature = "planted")]
 pub mod planted;
+mod position;
 mod proposals;
 mod raft;
 mod reads;
@@ -56,6 +64,7 @@ mod rounds;
 mod rtt_probe;
 mod start;
 mod status;
+mod steward;
 mod strangers;
 mod time;
 mod time_saver;
@@ -68,14 +77,17 @@ mod watermarks;
 mod wire;
 
 pub use config::{Config, OpenError};
-pub use gate::Standing;
+pub use gate::Report;
 pub use guildhall_flow::Unavailable;
 pub use history::History;
 pub use lending::Lent;
 pub use log::Log;
 pub use machine::Machine;
+pub use membership::{
+    Duty, Member, Members, Membership, Plan, REPLICAS_MAX, planned_voters, voters_at,
+};
 pub use proposals::COMMAND_BYTES_MAX;
-pub use status::{FollowerStatus, Phase, Role, Status};
+pub use status::{FollowerStatus, MemberStatus, Phase, Role, Status};
 pub use strangers::Difference;
 pub use time::{FOREIGN_LEAD_S_MAX, SavedTime};
 pub use verdict::{Doubt, may_refill};

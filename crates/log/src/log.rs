@@ -1,5 +1,6 @@
 //! The handle that a server holds.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,8 +16,9 @@ use tokio::time::timeout;
 use guildhall_flow::Unavailable;
 
 use crate::applier::Applier;
-use crate::gate::{Stage, Standing};
+use crate::gate::{Report, Stage};
 use crate::history::History;
+use crate::membership::{Membership, Plan, REPLICAS_MAX};
 use crate::orders::Order;
 use crate::proposals::Proposals;
 use crate::reads::{READERS_MAX, Reader};
@@ -25,8 +27,8 @@ use crate::verdict::Doubt;
 use crate::wal::{Opened, Wal};
 use crate::wire::{Letter, Request, Unreadable};
 use crate::{
-    Config, Lent, Machine, OpenError, Status, answers, election_timer, leader_watch, proposals,
-    reads, refill, rounds, rtt_probe, start, status, time, time_saver,
+    Config, Lent, Machine, OpenError, Status, answers, changes, election_timer, leader_watch,
+    proposals, reads, refill, rounds, rtt_probe, start, status, time, time_saver,
 };
 
 /// One replica of a log. Dropping the last clone stops it as a crash would.
@@ -64,16 +66,17 @@ impl<M: Machine> Log<M> {
         config.check()?;
         let (mark, saved) = config.read_mark(machine.opened_mark())?;
         let history = saved.map(|saved| last.filter(|it| it.root == saved.root).unwrap_or(saved));
-        let Opened { wal, writer, time } = Wal::open(&host, &config, mark, history).await?;
+        let Opened { wal, writer, time } = Wal::open(&host, &config, &mark, history).await?;
         if let Some(version) = wal.last_command().await.and_then(|it| M::newer_format(&it)) {
             return Err(OpenError::NewerFormat { path: config.directory, version });
         }
         // Two replicas with one origin would take each other's batches for their own.
-        let origin = u64::from_le_bytes(host.random.bytes()) << 2 | config.replica as u64;
+        let origin =
+            u64::from_le_bytes(host.random.bytes()) << REPLICAS_MAX.ilog2() | config.replica as u64;
         let proposals = Arc::new(Proposals::new(origin));
         let (orders, order_queue) = mpsc::unbounded_channel();
         let (readers, reader_queue) = mpsc::channel(READERS_MAX);
-        let replica = Arc::new(Replica::new(host, config, wal, mark, time, orders));
+        let replica = Arc::new(Replica::new(host, config, wal, &mark, time, orders));
         start::report_damage(&replica);
         let applier = Applier::new(replica.clone(), proposals.clone(), machine, mark);
         let threads = &replica.host.threads;
@@ -82,6 +85,7 @@ impl<M: Machine> Log<M> {
         let consensus = [
             start::run(replica.clone()).boxed(),
             election_timer::run(replica.clone()).boxed(),
+            changes::run(replica.clone()).boxed(),
             leader_watch::run(replica.clone()).boxed(),
             proposals.clone().run(replica.clone()).boxed(),
             rounds::run(replica.clone()).boxed(),
@@ -205,11 +209,45 @@ impl<M: Machine> Log<M> {
     }
 
     /// What a peer that cannot open its files needs for [`may_refill`](crate::may_refill).
-    pub fn standing(&self) -> Standing {
-        answers::own_standing(&self.0.replica)
+    pub fn report(&self) -> Report {
+        answers::own_report(&self.0.replica)
     }
 
-    /// Waits until this replica has met both peers in another history than `known`, and returns that.
+    /// The newest membership that this replica knows of, with the addresses that it goes by.
+    pub fn membership(&self) -> Membership {
+        self.0.replica.known_membership()
+    }
+
+    /// The newest that it knows to be committed, as that was recorded.
+    pub fn committed_membership(&self) -> Arc<Membership> {
+        self.0.replica.wal.memberships().committed.membership
+    }
+
+    /// Returns at the next change of either.
+    pub fn membership_changed(&self) -> impl Future<Output = ()> + use<M> {
+        let mut memberships = self.0.replica.wal.watch_memberships();
+        async move { drop(memberships.changed().await) }
+    }
+
+    /// Records `plan`, which the leader then carries out. It fails if a later one was recorded.
+    pub async fn arrange(&self, plan: Plan) -> Result<(), Unavailable> {
+        changes::arrange(&self.0.replica, plan).await.ok_or(Unavailable)
+    }
+
+    /// Takes the operator's word that these replicas are lost for good, so that a log with no leader
+    /// goes on without them. One that answers all the same is not given up.
+    pub fn give_up(&self, replicas: BTreeSet<usize>) {
+        let own = self.0.replica.config.replica;
+        self.0.replica.state.lock().lost = replicas.into_iter().filter(|it| *it != own).collect();
+    }
+
+    /// Has the voters put in order and passes the lead on, so that a stop holds nobody up.
+    pub async fn prepare_stop(&self) {
+        changes::prepare_stop(&self.0.replica).await;
+        self.step_down().await;
+    }
+
+    /// Waits until this replica has met its peers in another history than `known`, and returns that.
     pub async fn history_after(&self, known: Option<History>) -> History {
         let Replica { has_started, wal, .. } = &*self.0.replica;
         let _ = has_started.subscribe().wait_for(|has_started| *has_started).await;

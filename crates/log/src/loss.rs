@@ -1,4 +1,4 @@
-//! A loss: fewer than two replicas have data of their own, so acknowledged commands may be gone.
+//! A loss: too few voters have data of their own, so acknowledged commands may be gone.
 //!
 //! A replica that finds this at its gate begins a new term, which names the loss. Every quorum has
 //! such a replica in it, and every message names the latest loss, so nobody commits or applies an

@@ -30,8 +30,8 @@ pub trait Machine: Send + 'static {
         self.apply(time, command);
     }
 
-    /// Commands that were acknowledged after this point may have been lost, because fewer than two
-    /// replicas had data of their own. Called at the same position on every replica, and before
+    /// Commands that were acknowledged after this point may have been lost, because too few
+    /// voters had data of their own. Called at the same position on every replica, and before
     /// anything more is published. `revision` is 2, or less if an earlier release recorded the loss.
     fn apply_loss(&mut self, revision: u64);
 

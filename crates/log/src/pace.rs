@@ -8,11 +8,13 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use crate::membership::REPLICAS_MAX;
+
 /// Long enough for the delays of messages to matter little.
 const WINDOW: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
-pub struct Paces([Option<Window>; 3]);
+pub struct Paces([Option<Window>; REPLICAS_MAX]);
 
 #[derive(Clone, Copy)]
 struct Window {

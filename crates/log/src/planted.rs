@@ -9,6 +9,12 @@ pub enum Fault {
     AcknowledgeBeforeQuorum,
     /// A starting replica trusts its own disk, and asks nobody.
     SkipStartRule,
+    /// A starting replica asks only the voters of the newest membership, committed or not.
+    AskNewestVoters,
+    /// A starting replica does not wait for a learner that is joining.
+    AskNoJoiner,
+    /// A follower commits by its own disk and its leader's, however many voters there are.
+    CommitByTwo,
     /// A log with anything but zeros or half a record past its synced end is dropped whole.
     DropLogAtHole,
     /// Every new log gets the same name, and watermarks, which would also tell them apart, are ignored.

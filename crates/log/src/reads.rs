@@ -75,11 +75,9 @@ async fn wake_when_applied(
 /// How many entries cover every command that was acknowledged anywhere before this call. A
 /// follower may have acknowledged any that the leader has synced.
 async fn read_index(replica: &Replica, route: Route) -> Option<u64> {
-    let raft = replica.raft()?;
+    replica.raft()?;
     if route.leader == replica.config.replica {
-        let synced = count_through(replica.wal.progress().synced);
-        let barrier = raft.get_read_linearizer(ReadPolicy::ReadIndex).await.ok()?;
-        return Some(synced.max(barrier.read_log_id().index() + 1));
+        return ask_quorum(replica).await;
     }
     // Not the route's term, which lags while a newer ballot is being synced.
     let request = Request::ReadIndex { term: replica.wal.ballot().term };
@@ -89,9 +87,18 @@ async fn read_index(replica: &Replica, route: Route) -> Option<u64> {
     }
 }
 
-/// Answers a follower's read, if this replica leads `term`. The two of them are a quorum, and
-/// both were still in that term after the read began, so no later leader existed by then.
-pub async fn read_index_in(replica: &Replica, term: u64) -> Option<u64> {
+async fn ask_quorum(replica: &Replica) -> Option<u64> {
+    let (raft, synced) = (replica.raft()?, count_through(replica.wal.progress().synced));
+    let barrier = raft.get_read_linearizer(ReadPolicy::ReadIndex).await.ok()?;
+    Some(synced.max(barrier.read_log_id().index() + 1))
+}
+
+/// Answers a follower's read, if this replica leads. If the two of them are a quorum, and both were
+/// still in `term` after the read began, no later leader existed by then. Otherwise others are asked.
+pub async fn read_index_for(replica: &Replica, peer: usize, term: u64) -> Option<u64> {
+    if !replica.wal.memberships().are_quorum(replica.config.replica, peer) {
+        return ask_quorum(replica).await;
+    }
     let (raft, synced) = (replica.raft()?, replica.wal.progress().synced);
     let known = raft.with_raft_state(|state| (*state.vote_ref(), state.local_committed().copied()));
     let (vote, committed) = known.await.ok()?;

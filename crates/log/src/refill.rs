@@ -91,7 +91,7 @@ async fn round(
         let follows = ballot.leader().is_some_and(|leader| leader != replica.config.replica);
         let is_recent = mark.position.is_some_and(|position| position.term <= ballot.term);
         if let Some(raft) = replica.raft().filter(|_| follows && is_recent) {
-            let snapshot = raft::snapshot(replica, mark.position, Some((mark, staged)));
+            let snapshot = raft::snapshot(mark.position, Some((mark, staged)));
             let installed = raft.install_full_snapshot(ballot.into(), snapshot).await;
             return installed.map(drop).map_err(io::Error::other);
         }
@@ -141,7 +141,7 @@ async fn until_gone(replica: &Replica, source: usize) {
             false => is_heard(CALL_LIMIT) || moved_at.elapsed() < CALL_LIMIT,
         }
     };
-    let progress = || replica.host.net.progress(&replica.config.addresses[source]);
+    let progress = || replica.progress_at(source);
     let (mut moved, mut moved_at) = (progress(), Instant::now());
     while is_there(moved_at) {
         sleep(UPKEEP_PERIOD).await;
@@ -155,7 +155,7 @@ async fn until_gone(replica: &Replica, source: usize) {
 /// Whether a trim now would send a follower round again.
 pub fn awaits_refill(replica: &Replica) -> bool {
     let followers = replica.state.lock().followers;
-    replica.config.peers().any(|peer| {
+    replica.peers().into_iter().any(|peer| {
         followers[peer].is_refilling() && replica.time.lock().clocks.heard_within(peer, CALL_LIMIT)
     })
 }

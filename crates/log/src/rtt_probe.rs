@@ -1,6 +1,6 @@
-//! Times the round trip to the nearer peer, for as long as calls are slow.
+//! Times the round trip to the nearest voter, for as long as calls are slow.
 //!
-//! Both peers are asked, so one that is slow by itself stretches nobody's waits and loses its lead.
+//! All are asked, so one that is slow by itself stretches nobody's waits and loses its lead.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,7 +21,8 @@ pub async fn run(replica: Arc<Replica>) {
         while is_worth_asking(&replica) {
             let began = Instant::now();
             let ping = |peer| replica.call(peer, Request::Ping, ROUND_TRIP_MAX).boxed();
-            let is_answered = select_ok(replica.config.peers().map(ping)).await.is_ok();
+            let pings = Vec::from_iter(replica.other_voters().into_iter().map(ping));
+            let is_answered = !pings.is_empty() && select_ok(pings).await.is_ok();
             let took = if is_answered { began.elapsed() } else { Duration::ZERO };
             let is_slow = replica.state.lock().delays.note_round_trip(took);
             sleep_until(began + EVERY).await;

@@ -5,24 +5,25 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
-use guildhall_flow::{RETRY_MAX, TIMEOUT_MIN, WAIT_LIMIT, backoff_limit};
-use tokio::time::{Instant, sleep, timeout};
+use guildhall_flow::{RETRY_MAX, TIMEOUT_MIN};
+use tokio::time::{Instant, sleep};
 
-use crate::entry::{Ballot, Mark, Position};
-use crate::gate::{Gate, Stage, Standing};
+use crate::asking::{ask, close_gate, reports_now, until_called};
+use crate::entry::{Ballot, Content, Entry, Mark, Position, count_through};
+use crate::gate::{Report, Stage, Standing, Whom};
 use crate::history::{History, Offer};
+use crate::membership::Membership;
 use crate::orders::Order;
 use crate::replica::{Raft, Replica};
-use crate::verdict::{Evidence, Refusal, Step, Verdict, judge};
-use crate::wire::{Answer, Request};
-use crate::{answers, raft, timing};
+use crate::verdict::{Evidence, Refusal, Step, Verdict, judge, may_refill};
+use crate::{answers, overruling, raft, timing};
 
 /// Each round is a start. There is another if the rule calls for one, if entries prove unreadable, or
 /// if another process has been let in as this replica.
 pub async fn run(replica: Arc<Replica>) {
     while let Some(checkpoint) = replica.order(Order::Checkpoint).await {
         if replica.wal.progress().damaged || !replica.wal.meets(checkpoint.position) {
+            let is_alone = replica.contacts().is_empty();
             if report_damage(&replica) {
                 tokio::select! {
                     biased;
@@ -30,14 +31,14 @@ pub async fn run(replica: Arc<Replica>) {
                         replica.state.lock().damage_found = None;
                         continue;
                     }
-                    // Until two others are whole, the damaged files may be the best there are.
-                    () = until_two_are_whole(&replica), if !replica.config.is_alone() => {}
+                    // Until enough others are whole, the damaged files may be the best there are.
+                    () = until_others_are_whole(&replica), if !is_alone => {}
                 }
             }
-            if replica.config.is_alone() {
+            if is_alone {
                 return;
             }
-            replica.wal.reset(checkpoint.position);
+            replica.wal.reset(&checkpoint);
             // The machine may have applied more since that checkpoint.
             continue;
         }
@@ -64,6 +65,7 @@ pub async fn run(replica: Arc<Replica>) {
 /// Returns whether it found a loss.
 async fn pass_gate(replica: &Replica) -> bool {
     let (mut last, mut has_renewed) = (Verdict::Serve, false);
+    let mut whom = Whom::Electorate;
     let is_loss = loop {
         let suffices = |standing: Standing| match last {
             Verdict::Prepare(Step::Stamp) => standing.is_own || standing.last.is_some(),
@@ -71,16 +73,23 @@ async fn pass_gate(replica: &Replica) -> bool {
             _ => true,
         };
         let was_called = *replica.is_called.borrow();
-        ask_both(replica, None, suffices).await;
+        ask(replica, whom, None, suffices).await;
         // Until then another process may be this replica, and promise more than the answers show.
-        if !was_called {
+        if !was_called && !replica.state.lock().gate.needed().is_empty() {
             until_called(replica).await;
             continue;
         }
-        let (from, answers) = (replica.wal.progress().history, replica.state.lock().gate.answers());
-        let verdict = verdict(replica, answers, false);
+        let (from, verdict) = (replica.wal.progress().history, verdict(replica));
+        if whom == Whom::Electorate && !matches!(verdict, Verdict::Refuse(Refusal::Refilling)) {
+            let is_plain = matches!(verdict, Verdict::Serve | Verdict::Refill)
+                || matches!(verdict, Verdict::Prepare(Step::Join(_) | Step::Stamp));
+            if !is_plain {
+                whom = Whom::Members;
+                continue;
+            }
+        }
         match &verdict {
-            // Both peers note this before they answer again, so the files that these replace can
+            // The peers note this before they answer again, so the files that these replace can
             // never pass for the latest.
             Verdict::Refill if !has_renewed => {
                 replica.wal.renew();
@@ -88,7 +97,7 @@ async fn pass_gate(replica: &Replica) -> bool {
             }
             Verdict::Serve => break false,
             // Nobody can refill a lone replica, so whatever its copy lacks is lost.
-            Verdict::Refill => break replica.config.is_alone() && replica.wal.progress().is_copy,
+            Verdict::Refill => break replica.is_sole_voter() && replica.wal.progress().is_copy,
             // Asked twice, because one answer may be from before a refill and one from after.
             Verdict::Hold(replicas) if verdict == last && rename(replica, from).await => {
                 let log = replica.config.number;
@@ -108,13 +117,20 @@ async fn pass_gate(replica: &Replica) -> bool {
         last = verdict;
     };
     replica.time.lock().heard_both();
+    let memberships = replica.state.lock().gate.memberships();
+    replica.wal.found(memberships.first().filter(|it| it.position.is_none()));
     let term = replica.state.lock().gate.term_to_adopt(replica.wal.ballot().term);
-    let term = term.expect("both peers have answered") + u64::from(is_loss);
+    let term = term.expect("the peers have answered") + u64::from(is_loss);
     if is_loss {
         replica.losses.find(term);
         replica.state.lock().gate.note_loss();
     }
+    let overruling = overruling(replica);
+    let term = term + u64::from(overruling.is_some());
     replica.save_ballot(Ballot::spent(term)).await;
+    if let Some(membership) = overruling {
+        overrule(replica, term, membership).await;
+    }
     replica.has_started.send_replace(true);
     {
         let state = &mut *replica.state.lock();
@@ -125,27 +141,37 @@ async fn pass_gate(replica: &Replica) -> bool {
     is_loss
 }
 
-/// Waits until a peer reaches this process at its replica's address.
-async fn until_called(replica: &Replica) {
-    let ask = async |peer| {
-        for failures in 1.. {
-            let _ = replica.call(peer, Request::CallBack, WAIT_LIMIT).await;
-            sleep(backoff_limit(failures, RETRY_MAX)).await;
-        }
-    };
-    let mut is_called = replica.is_called.subscribe();
-    tokio::select! {
-        biased;
-        _ = is_called.wait_for(|it| *it) => {}
-        _ = join_all(replica.config.peers().map(ask)) => {}
+fn standings(reports: &BTreeMap<usize, Report>) -> BTreeMap<usize, Standing> {
+    reports.iter().map(|(peer, report)| (*peer, report.standing)).collect()
+}
+
+/// The membership that this replica must write, by the answers at its gate.
+fn overruling(replica: &Replica) -> Option<Membership> {
+    let (own, now) = (answers::own_report(replica).standing, replica.membership());
+    let (gate, number) = (&replica.state.lock().gate, replica.config.replica);
+    let mut all = standings(gate.reports());
+    all.insert(number, own);
+    own.last.and_then(|_| overruling::overrule(&now, number, &all, gate.lost()))
+}
+
+async fn overrule(replica: &Replica, term: u64, membership: Membership) {
+    let (log, index) = (replica.config.number, count_through(replica.wal.progress().last));
+    tracing::warn!(log, voters = ?membership.voters, "the voters could elect nobody, and are replaced");
+    let content = Content::Membership(membership.into());
+    replica.wal.append(vec![Entry { position: Position { term, index }, content }], || ());
+    // Nobody who starts should wait for those that were given up.
+    if !replica.state.lock().gate.lost().is_empty() {
+        replica.wal.note_committed(index + 1);
     }
+    replica.wal.sync().await;
 }
 
 /// Gathers the evidence. A doubt that keeps the gate shut is noted for the operator.
-fn verdict(replica: &Replica, peers: BTreeMap<usize, Standing>, is_damaged: bool) -> Verdict {
-    let (own, state) = (answers::own_standing(replica), &mut *replica.state.lock());
+fn verdict(replica: &Replica) -> Verdict {
+    let (own, state) = (answers::own_report(replica).standing, &mut *replica.state.lock());
     let (log, replica, settled) = (replica.config.number, replica.config.replica, &state.settled);
-    let verdict = judge(Evidence { own, is_damaged, replica, peers, settled });
+    let (peers, memberships) = (standings(state.gate.reports()), &state.gate.memberships());
+    let verdict = judge(Evidence { own, is_damaged: false, replica, peers, memberships, settled });
     let doubt = match verdict.clone() {
         Verdict::Refuse(Refusal::Doubt(doubt, replicas)) => Some((doubt, replicas)),
         _ => None,
@@ -157,7 +183,7 @@ fn verdict(replica: &Replica, peers: BTreeMap<usize, Standing>, is_damaged: bool
     verdict
 }
 
-/// Tries once to agree with both peers on a name to go on to `from` that. Returns whether it has gone.
+/// Tries once to agree with all members on a name to go on to `from` that. Returns whether it has gone.
 async fn rename(replica: &Replica, from: Option<History>) -> bool {
     let draw = || u64::from_le_bytes(replica.host.random.bytes());
     #[cfg(feature = "planted")]
@@ -174,7 +200,7 @@ async fn rename(replica: &Replica, from: Option<History>) -> bool {
     replica.wal.sync().await;
     // A peer that is still empty takes this replica's history at its own gate, and can agree then.
     let can_agree = |standing: Standing| from.is_none() || standing.history.is_some();
-    ask_both(replica, Some(Offer { from, to }), can_agree).await;
+    ask(replica, Whom::Members, Some(Offer { from, to }), can_agree).await;
     let agrees = |standing: Standing| (standing.history, standing.offer) == (from, Some(to));
     if replica.state.lock().gate.standings().all(agrees) {
         replica.enter(to, |own| (own.history, own.best_offer()) == (from, Some(to)));
@@ -182,13 +208,14 @@ async fn rename(replica: &Replica, from: Option<History>) -> bool {
     replica.wal.progress().history != from
 }
 
-/// Waits until both peers have their original files, and of the history that the damaged files hold.
-async fn until_two_are_whole(replica: &Replica) {
+/// Waits until enough peers have their original files, and of the history that the damaged files hold.
+async fn until_others_are_whole(replica: &Replica) {
     loop {
-        ask_both(replica, None, |standing| standing.is_original()).await;
-        // The first answer may be from long before the second.
-        if let Some(now) = standings_now(replica).await
-            && verdict(replica, replica.config.peers().zip(now).collect(), true) == Verdict::Refill
+        ask(replica, Whom::Electorate, None, |standing| standing.is_original()).await;
+        // The first answer may be from long before the last.
+        let needed = replica.state.lock().gate.needed();
+        if let Some(now) = reports_now(replica, needed).await
+            && may_refill(replica.config.replica, replica.wal.progress().history, &now)
         {
             return;
         }
@@ -196,43 +223,17 @@ async fn until_two_are_whole(replica: &Replica) {
     }
 }
 
-/// Closes the gate, and asks each peer until it gives an answer that `suffices`.
-async fn ask_both(replica: &Replica, offer: Option<Offer>, suffices: impl Fn(Standing) -> bool) {
-    let ask = async |peer, nonce| {
-        for failures in 1.. {
-            if let Ok(Answer::Standing(standing)) =
-                replica.call(peer, Request::Standing { offer }, WAIT_LIMIT).await
-                && suffices(standing)
-            {
-                return replica.state.lock().gate.hear(peer, nonce, standing);
-            }
-            let _ =
-                timeout(backoff_limit(failures, RETRY_MAX), replica.peer_started[peer].notified())
-                    .await;
-        }
-    };
-    loop {
-        let nonce = close_gate(replica);
-        let peers = replica.state.lock().gate.waiting_for();
-        join_all(peers.into_iter().map(|peer| ask(peer, nonce))).await;
-        // The next question tells each peer what the other knows.
-        if !replica.state.lock().gate.has_hasty_answer(replica.wal.watermarks()) {
-            return;
-        }
-    }
-}
-
 /// Runs Raft until the rule must begin again. An error is one that no new start would mend.
 async fn take_part(replica: &Arc<Replica>, checkpoint: Mark, is_loss: bool) -> io::Result<()> {
-    let raft = raft::start(replica, checkpoint.position).await?;
-    let is_first_in_line = replica.config.succession().next() == Some(replica.config.replica);
+    let raft = raft::start(replica, checkpoint).await?;
+    let is_first_in_line = replica.succession().first().copied() == Some(replica.config.replica);
     replica.update(|state| {
         state.raft = Some(raft.clone()).filter(|_| !state.stopped);
         let held = replica.wal.progress();
         if held.is_original() {
             state.gate.synced(held.synced);
         }
-        // If all three are starting, this lets the log's preferred leader win.
+        // If all are starting, this lets the log's preferred leader win.
         let wait = if is_first_in_line { Duration::ZERO } else { timing::CAMPAIGN_AFTER };
         state.campaign_after = Instant::now() + wait + 4 * state.ballot_sync_time;
         state.contact_at = None;
@@ -243,10 +244,11 @@ async fn take_part(replica: &Arc<Replica>, checkpoint: Mark, is_loss: bool) -> i
         _ = replica.wal.until(|held| held.damaged || held.is_superseded) => Ok(()),
         error = ended(&raft) => Err(error),
         () = catch_up(replica, is_loss) => Ok(()),
+        () = until_stuck(replica) => Ok(()),
     };
     let _no_install = replica.installing.lock().await;
-    close_gate(replica);
-    replica.is_called.send_replace(replica.config.is_alone());
+    close_gate(replica, Whom::Electorate);
+    replica.is_called.send_replace(false);
     let _ = raft.shutdown().await;
     result
 }
@@ -254,16 +256,13 @@ async fn take_part(replica: &Arc<Replica>, checkpoint: Mark, is_loss: bool) -> i
 /// Opens the gate once the log has caught up. Returns only if no peer has what it waits for any more.
 async fn catch_up(replica: &Replica, is_loss: bool) {
     let (best, began) = (replica.state.lock().gate.best(), Instant::now());
-    let is_leaderless = || {
-        let state = replica.state.lock();
-        let quiet_since = state.contact_at.unwrap_or(began).max(state.campaign_after);
-        quiet_since.elapsed() > timing::ASK_AGAIN_AFTER && !state.is_saving_ballot
-    };
     // The answers stay good for as long as this process runs, and a peer may never give another.
     let out_of_reach = async {
         loop {
             sleep(timing::HEARTBEAT).await;
-            if is_leaderless() {
+            let is_campaigning =
+                replica.state.lock().campaign_after.elapsed() <= timing::ASK_AGAIN_AFTER;
+            if is_leaderless(replica, began) && !is_campaigning {
                 if best_now(replica).await.is_some_and(|now| now < best) {
                     return;
                 }
@@ -290,21 +289,49 @@ async fn catch_up(replica: &Replica, is_loss: bool) {
     }
 }
 
-/// The best log that the peers have now, if both answer.
-async fn best_now(replica: &Replica) -> Option<Option<Position>> {
-    standings_now(replica).await?.into_iter().map(|standing| standing.last).max()
+fn is_leaderless(replica: &Replica, began: Instant) -> bool {
+    let state = replica.state.lock();
+    let quiet_since = state.contact_at.unwrap_or(began);
+    quiet_since.elapsed() > timing::ASK_AGAIN_AFTER && !state.is_saving_ballot
 }
 
-/// Asks both peers at once, and only once.
-async fn standings_now(replica: &Replica) -> Option<Vec<Standing>> {
-    let ask = async |peer| match replica
-        .call(peer, Request::Standing { offer: None }, WAIT_LIMIT)
-        .await
-    {
-        Ok(Answer::Standing(standing)) => Ok(standing),
-        _ => Err(()),
+/// The best log that the peers have now, if all answer that were needed or had the best.
+async fn best_now(replica: &Replica) -> Option<Option<Position>> {
+    let peers = {
+        let gate = &replica.state.lock().gate;
+        let ahead = gate.reports().iter().filter(|(_, it)| it.standing.last == gate.best());
+        let mut peers = gate.needed();
+        peers.extend(ahead.map(|(peer, _)| *peer));
+        peers
     };
-    try_join_all(replica.config.peers().map(ask)).await.ok()
+    reports_now(replica, peers).await?.into_values().map(|it| it.standing.last).max()
+}
+
+/// Returns if no leader can come of the present voters, so that only a new start would help.
+async fn until_stuck(replica: &Replica) {
+    let (began, own) = (Instant::now(), replica.config.replica);
+    loop {
+        sleep(RETRY_MAX).await;
+        let now = replica.membership();
+        if !is_leaderless(replica, began) {
+            // The operator's word is spent once there is a leader.
+            replica.update(|state| state.lost.retain(|_| state.contact_at.is_none()));
+            continue;
+        }
+        let lost = replica.state.lock().lost.clone();
+        if !now.is_quorum(|it| !lost.contains(&it)) && replica.state.lock().gate.lost().is_empty() {
+            return;
+        }
+        if !now.voters.contains(&own)
+            && let Some(reports) = reports_now(replica, now.voters.clone()).await
+        {
+            let mut all = standings(&reports);
+            all.insert(own, answers::own_report(replica).standing);
+            if overruling::overrule(&now, own, &all, &lost).is_some() {
+                return;
+            }
+        }
+    }
 }
 
 async fn ended(raft: &Raft) -> io::Error {
@@ -314,26 +341,12 @@ async fn ended(raft: &Raft) -> io::Error {
     fatal.map_or_else(|| io::Error::other("it gave no reason"), io::Error::other)
 }
 
-/// Leaves Raft, forgets all answers and draws a new nonce.
-fn close_gate(replica: &Replica) -> u64 {
-    let (nonce, peers) = (u64::from_le_bytes(replica.host.random.bytes()), replica.config.peers());
-    #[cfg(feature = "planted")]
-    let peers = {
-        let is_planted = crate::planted::has(crate::planted::Fault::SkipStartRule);
-        replica.enter(History { root: 1, branch: 1 }, |own| is_planted && own.history.is_none());
-        peers.filter(move |_| !is_planted)
-    };
-    replica.update(|state| (state.gate, state.raft) = (Gate::new(nonce, peers), None));
-    replica.review_strangers();
-    nonce
-}
-
 /// Returns whether the files are damaged.
 pub fn report_damage(replica: &Replica) -> bool {
     let Some(damage) = replica.wal.damage() else { return false };
     if replica.state.lock().damage_found.replace(damage.clone()).as_ref() != Some(&damage) {
         let log = replica.config.number;
-        tracing::warn!(log, damage, "the log will be refilled once both other replicas are whole");
+        tracing::warn!(log, damage, "the log will be refilled once the other replicas are whole");
     }
     true
 }

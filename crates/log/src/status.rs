@@ -5,6 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::gate::Stage;
+use crate::membership::{Duty, Member, Membership};
 use crate::replica::Replica;
 use crate::strangers::Difference;
 use crate::verdict::Doubt;
@@ -34,6 +35,9 @@ pub struct Status {
     pub trimmed_index: u64,
     /// The other replicas, if this one leads.
     pub followers: Vec<FollowerStatus>,
+    /// Every member, as far as this replica knows.
+    #[serde(default)]
+    pub members: Vec<MemberStatus>,
     /// How many terms with a leader this process has seen, the first included.
     pub elections: u64,
     /// How far each replica's clock is ahead of this one's, if it was heard just now.
@@ -57,6 +61,11 @@ pub struct Status {
 }
 
 impl Status {
+    /// The members that are meant to vote, and do not.
+    pub fn voted_out(&self) -> impl Iterator<Item = usize> {
+        self.members.iter().filter(|it| it.duty == Duty::Voter && !it.votes).map(|it| it.replica)
+    }
+
     /// The last entry that this replica knows of.
     pub fn known_index(&self) -> u64 {
         self.last_index.max(self.leader_index.unwrap_or(0))
@@ -67,14 +76,16 @@ impl Status {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Phase {
-    /// It takes no part until both peers have told it where they stand.
+    /// It takes no part until the voters have told it where they stand.
     Starting {
         /// The replicas that have not answered.
         waiting_for: Vec<usize>,
     },
-    /// It takes no part, because both peers answer it and neither reaches it at its address.
+    /// It takes no part, because the log has not been told of it, or it was removed.
+    Outside,
+    /// It takes no part, because its peers answer it and none reaches it at its address.
     Uncalled,
-    /// Its files are damaged. It leaves them alone, and takes no part, until both peers have said
+    /// Its files are damaged. It leaves them alone, and takes no part, until enough peers have said
     /// that theirs are whole.
     Damaged {
         /// What was found.
@@ -82,7 +93,7 @@ pub enum Phase {
         /// The replicas that have not said so.
         waiting_for: Vec<usize>,
     },
-    /// It takes no part, because fewer than two replicas have the very files that they wrote. Copies
+    /// It takes no part, because too few voters have the very files that they wrote. Copies
     /// may be old, and only the operator can know.
     Copies {
         /// The replicas that are empty or on a copy.
@@ -90,7 +101,7 @@ pub enum Phase {
     },
     /// It takes no part, because every disk is empty, and nobody has said that the server is new.
     NotBegun,
-    /// It takes no part, because two disks are empty, and nobody has said that theirs are lost.
+    /// It takes no part, because too many disks are empty, and nobody has said that theirs are lost.
     Empty {
         /// Those replicas.
         replicas: Vec<usize>,
@@ -120,6 +131,21 @@ pub enum Role {
     Follower,
 }
 
+/// A member of a log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberStatus {
+    /// Its number.
+    pub replica: usize,
+    /// Where this replica calls it.
+    pub address: String,
+    /// What fails together with it.
+    pub zone: Option<String>,
+    /// What it is meant to be.
+    pub duty: Duty,
+    /// Whether it votes now.
+    pub votes: bool,
+}
+
 /// A follower, as its leader sees it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FollowerStatus {
@@ -137,7 +163,7 @@ impl fmt::Display for Phase {
             Self::Starting { waiting_for } => write!(formatter, "starting{}", waiting(waiting_for)),
             Self::Damaged { damage, waiting_for } => write!(
                 formatter,
-                "damaged ({damage}); shut until both others are whole{}. If their disks are lost, \
+                "damaged ({damage}); shut until the others are whole{}. If their disks are lost, \
                  stop it and run `guildhall server salvage`",
                 waiting(waiting_for)
             ),
@@ -151,6 +177,10 @@ impl fmt::Display for Phase {
             Self::Uncalled => write!(
                 formatter,
                 "starting, but no other replica reaches this process at its address"
+            ),
+            Self::Outside => write!(
+                formatter,
+                "not a member. To add it, run `guildhall server replicas` with a config that lists it"
             ),
             Self::CatchingUp => write!(formatter, "catching up"),
             Self::Ready => write!(formatter, "ready"),
@@ -180,17 +210,28 @@ fn waiting(peers: &[usize]) -> String {
     match peers {
         [] => String::new(),
         [peer] => format!(", waiting for replica {peer}"),
-        [one, other, ..] => format!(", waiting for replicas {one} and {other}"),
+        [others @ .., last] => format!(", waiting for replicas {} and {last}", listed(others)),
     }
 }
 
 pub fn status(replica: &Replica) -> Status {
     let wall = replica.host.clock.wall();
+    let Membership { members, voters, .. } = replica.known_membership();
     let offset = |peer| match peer == replica.config.replica {
         true => Some(0),
         false => replica.time.lock().clocks.offset_ms(peer, wall),
     };
-    let clock_offsets_ms = (0..replica.config.addresses.len()).map(offset).collect();
+    let clock_offsets_ms =
+        (0..members.keys().last().map_or(0, |last| last + 1)).map(offset).collect();
+    let is_member = members.contains_key(&replica.config.replica);
+    let describe = |(replica, Member { address, zone, duty, .. })| MemberStatus {
+        replica,
+        address,
+        zone,
+        duty,
+        votes: voters.contains(&replica),
+    };
+    let members = members.into_iter().map(describe).collect();
     let (time, unconfirmed_time) = (replica.now(), replica.time.lock().unconfirmed(wall));
     let leap_wait_s = replica.time.lock().leap_wait_s(wall);
     let unconfirmed_outage_s =
@@ -202,17 +243,20 @@ pub fn status(replica: &Replica) -> Status {
     let trouble = replica.wal.trouble().or_else(|| state.checkpoint_error.clone());
     let phase = match (trouble, state.gate.stage()) {
         _ if state.stopped => Phase::Stopped,
-        (Some(damage), _) if held.damaged && !replica.config.is_alone() => {
+        (Some(damage), _) if held.damaged && !replica.contacts().is_empty() => {
             Phase::Damaged { damage, waiting_for: state.gate.waiting_for() }
         }
         (Some(error), _) => Phase::DiskTrouble { error },
+        (None, _) if !is_member => Phase::Outside,
         (None, Stage::Asking) if let Some((doubt, replicas)) = state.doubt.clone() => match doubt {
             Doubt::Copies => Phase::Copies { replicas },
             Doubt::New => Phase::NotBegun,
             Doubt::Loss => Phase::Empty { replicas },
         },
         (None, Stage::Asking)
-            if state.gate.waiting_for().is_empty() && !*replica.is_called.borrow() =>
+            if state.gate.waiting_for().is_empty()
+                && !state.gate.needed().is_empty()
+                && !*replica.is_called.borrow() =>
         {
             Phase::Uncalled
         }
@@ -245,7 +289,13 @@ pub fn status(replica: &Replica) -> Status {
             .map(|it| it.1),
         applied_index,
         trimmed_index: crate::entry::count_through(held.trimmed),
-        followers: replica.config.peers().filter(|_| role == Role::Leader).map(follower).collect(),
+        followers: replica
+            .peers()
+            .into_iter()
+            .filter(|_| role == Role::Leader)
+            .map(follower)
+            .collect(),
+        members,
         elections: state.elections,
         clock_offsets_ms,
         time,

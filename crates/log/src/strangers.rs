@@ -5,6 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::history::History;
+use crate::membership::REPLICAS_MAX;
 
 /// What every message says of its sender.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,7 +69,7 @@ impl fmt::Display for Difference {
 /// What each peer last said of itself.
 #[derive(Default)]
 pub struct Strangers {
-    heard: [Heard; 3],
+    heard: [Heard; REPLICAS_MAX],
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -88,7 +89,7 @@ impl Strangers {
 
     /// All that stands between the replicas, of which `replica` is `own`.
     pub fn differences(&self, replica: usize, own: Sender) -> Vec<Difference> {
-        let (mut differences, mut histories) = (Vec::new(), [None; 3]);
+        let (mut differences, mut histories) = (Vec::new(), [None; REPLICAS_MAX]);
         for (replica, heard) in self.heard.into_iter().enumerate() {
             match heard {
                 Heard::Nothing => {}
@@ -101,8 +102,9 @@ impl Strangers {
         }
         histories[replica] = own.history;
         if histories.iter().flatten().min() != histories.iter().flatten().max() {
-            let names = histories.map(|history| history.map(|it| it.to_string()));
-            differences.push(Difference::Histories(names.into()));
+            let count = histories.iter().rposition(Option::is_some).map_or(0, |last| last + 1);
+            let names = histories.iter().map(|history| history.map(|it| it.to_string()));
+            differences.push(Difference::Histories(names.take(count).collect()));
         }
         differences
     }

@@ -27,6 +27,8 @@ pub const ELECTION: Duration = ms(100);
 pub const REFUSE_AFTER: Duration = ms(440);
 /// A replica that is behind and leaderless for this long asks its peers afresh.
 pub const ASK_AGAIN_AFTER: Duration = ms(1000);
+/// A voter that has been silent for this long, while the others answered, is voted out.
+pub const VOTE_OUT_AFTER: Duration = ms(3000);
 /// A starting replica has heard by then from every peer that is up.
 pub const HEAR_PEERS: Duration = ms(5000);
 

@@ -1,6 +1,6 @@
 //! The one verdict at a start: whether a replica serves, is refilled, holds its groups or keeps out.
 //!
-//! All that is known of a disk ends in its [`Standing`], and [`judge`] reads the three of those.
+//! All that is known of a disk ends in its [`Standing`], and [`judge`] reads those of all who were asked.
 //!
 //! | Question | Evidence | Gathered in |
 //! |---|---|---|
@@ -10,24 +10,25 @@
 //! | Has the disk gone back? | What the peers have heard of it | `watermarks` |
 //! | Can it be read? | Checksums | `wal`, and the caller's store |
 //!
-//! Two originals hold every commit between them. With fewer, the disks cannot say whether others
-//! exist that are only not mounted, so going on takes the operator's word: see [`Doubt`].
+//! Every commit is on one of two voters, two of three, or three of five. With fewer originals, the disks
+//! cannot say whether others exist that are only not mounted, so going on takes the operator's word: see [`Doubt`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::gate::{Stage, Standing};
+use crate::gate::{Report, Stage, Standing, memberships_that_count};
 use crate::history::History;
+use crate::membership::Placed;
 
 /// What only the operator can settle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Doubt {
     /// All disks are empty. Is this a new server?
     New,
-    /// One disk is an original, and two are empty. Are theirs lost for good?
+    /// One disk is an original, and too many are empty. Are theirs lost for good?
     Loss,
-    /// There are not two originals, but there are copies. Do they lack nothing?
+    /// There are too few originals, but there are copies. Do they lack nothing?
     Copies,
 }
 
@@ -39,6 +40,8 @@ pub struct Evidence<'a> {
     pub replica: usize,
     /// Every peer's answer.
     pub peers: BTreeMap<usize, Standing>,
+    /// Those that count, by these answers.
+    pub memberships: &'a [Placed],
     /// What the operator has said yes to.
     pub settled: &'a BTreeSet<Doubt>,
 }
@@ -59,7 +62,7 @@ pub enum Verdict {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Refusal {
-    /// The replicas hold more than one history.
+    /// The replicas hold more than one history, or were founded with different voters.
     Apart,
     /// The damaged files may be the best there are.
     Damaged,
@@ -73,20 +76,29 @@ pub enum Refusal {
 pub enum Step {
     /// Take the peers' history.
     Join(History),
-    /// Agree on a new name with both peers.
+    /// Agree on a new name with all members.
     Name,
-    /// Stamp the directory. No entry may be made until all three have.
+    /// Stamp the directory. No entry may be made until all voters have.
     Stamp,
 }
 
-pub fn judge(Evidence { own, is_damaged, replica, peers, settled }: Evidence) -> Verdict {
-    let are_peers_whole = peers.len() == 2 && peers.values().all(Standing::is_original);
-    let mut all = peers;
+pub fn judge(evidence: Evidence) -> Verdict {
+    let Evidence { own, is_damaged, replica, peers: mut all, memberships, settled } = evidence;
     all.insert(replica, own);
+    let electorate =
+        BTreeSet::from_iter(memberships.iter().flat_map(|it| it.membership.electorate()));
+    let of = |replica: &usize| all.get(replica).copied().unwrap_or_default();
     let those = |fits: fn(&Standing) -> bool| {
-        Vec::from_iter(all.iter().filter(|(_, it)| fits(it)).map(|(replica, _)| *replica))
+        Vec::from_iter(electorate.iter().copied().filter(|it| fits(&of(it))))
     };
     let any = |fits: fn(&Standing) -> bool| all.values().any(fits);
+    let survives = |lost: &[usize]| {
+        memberships.iter().all(|it| it.membership.survives(|replica| lost.contains(&replica)))
+    };
+    let (empty, doubted) = (those(|it| !it.is_own), those(|it| !it.is_original()));
+    let are_peers_whole = survives(&[&doubted[..], &[replica]].concat())
+        && electorate.iter().any(|it| *it != replica);
+    let foundings = memberships.iter().filter(|it| it.position.is_none()).count();
     let on_word = |doubt, replicas, verdict| match settled.contains(&doubt) {
         true => verdict,
         false => Verdict::Refuse(Refusal::Doubt(doubt, replicas)),
@@ -94,7 +106,7 @@ pub fn judge(Evidence { own, is_damaged, replica, peers, settled }: Evidence) ->
 
     let mut histories = BTreeSet::from_iter(all.values().filter_map(|it| it.history));
     let history = match histories.pop_first() {
-        _ if !histories.is_empty() => return Verdict::Refuse(Refusal::Apart),
+        _ if !histories.is_empty() || foundings > 1 => return Verdict::Refuse(Refusal::Apart),
         _ if is_damaged && are_peers_whole => return Verdict::Refill,
         _ if is_damaged => return Verdict::Refuse(Refusal::Damaged),
         // Whoever made that offer had the word.
@@ -104,20 +116,23 @@ pub fn judge(Evidence { own, is_damaged, replica, peers, settled }: Evidence) ->
         Some(history) => history,
     };
 
-    let (empty, doubted) = (those(|it| !it.is_own), those(|it| !it.is_original()));
-    let is_refilling = any(|it| it.stage == Stage::Behind && !it.is_original())
-        && any(|it| it.stage == Stage::Open && it.is_original());
-    let is_covered = all.values().any(|one| all.values().any(|other| one.covers(other)));
+    let is_refilling = !those(|it| it.stage == Stage::Behind && !it.is_original()).is_empty()
+        && !those(|it| it.stage == Stage::Open && it.is_original()).is_empty();
+    let is_uncovered = |other: &usize| !electorate.iter().any(|one| of(one).covers(&of(other)));
+    let uncovered = Vec::from_iter(doubted.iter().copied().filter(is_uncovered));
+    let is_covered = uncovered != doubted && survives(&uncovered);
     // A backup does not come to lie beside empty disks by accident.
     let is_restore = !any(Standing::is_original) || any(|it| it.is_recording_loss);
-    match (empty.len(), doubted.len()) {
-        (1.., _) if !any(|it| it.last.is_some()) => return Verdict::Prepare(Step::Stamp),
-        (_, ..2) => {}
+    match survives(&empty) {
+        _ if !empty.is_empty() && !any(|it| it.last.is_some()) => {
+            return Verdict::Prepare(Step::Stamp);
+        }
+        _ if survives(&doubted) => {}
         // The refill has no other source, so this replica cannot wait for it.
         _ if is_covered && own.is_original() => {}
         _ if is_refilling || is_covered => return Verdict::Refuse(Refusal::Refilling),
-        (2.., _) if is_restore => return Verdict::Hold(empty),
-        (2.., _) => return on_word(Doubt::Loss, empty.clone(), Verdict::Hold(empty)),
+        false if is_restore => return Verdict::Hold(empty),
+        false => return on_word(Doubt::Loss, empty.clone(), Verdict::Hold(empty)),
         // If the operator is wrong, the true files may turn up, and must not meet these.
         _ => return on_word(Doubt::Copies, doubted, Verdict::Prepare(Step::Name)),
     }
@@ -129,12 +144,20 @@ pub fn judge(Evidence { own, is_damaged, replica, peers, settled }: Evidence) ->
     }
 }
 
-/// Whether a replica whose files cannot be opened may give them up, and be refilled from its `peers`.
+/// Whether a `replica` whose files cannot be opened may give them up, and be refilled from its `peers`.
 /// `history` is what those files still show.
-pub fn may_refill(history: Option<History>, peers: [Standing; 2]) -> bool {
-    let (own, peers) = (Standing { history, ..Standing::default() }, (1..).zip(peers).collect());
-    let settled = &BTreeSet::new();
-    judge(Evidence { own, is_damaged: true, replica: 0, peers, settled }) == Verdict::Refill
+pub fn may_refill(
+    replica: usize,
+    history: Option<History>,
+    peers: &BTreeMap<usize, Report>,
+) -> bool {
+    let memberships = &memberships_that_count(peers.values());
+    let mut electorate = memberships.iter().flat_map(|it| it.membership.electorate());
+    let has_all = electorate.all(|it| it == replica || peers.contains_key(&it));
+    let (own, settled) = (Standing { history, ..Standing::default() }, &BTreeSet::new());
+    let peers = peers.iter().map(|(peer, report)| (*peer, report.standing)).collect();
+    let evidence = Evidence { own, is_damaged: true, replica, peers, memberships, settled };
+    has_all && judge(evidence) == Verdict::Refill
 }
 
 #[cfg(test)]

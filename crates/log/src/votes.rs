@@ -20,7 +20,7 @@ pub async fn campaign(replica: &Replica, raft: &Raft) {
         let handover = TransferLeaderRequest::new(ballot.into(), leader as u64, None);
         let _ = raft.handle_transfer_leader(handover).await;
     }
-    let _ = raft.trigger().elect(!replica.config.is_alone()).await;
+    let _ = raft.trigger().elect(!replica.is_sole_voter()).await;
 }
 
 pub async fn vote(
@@ -35,7 +35,7 @@ pub async fn vote(
         let own = raft.with_raft_state(|state| *state.vote_ref()).await.ok()?;
         let granted = !is_leased && last >= own_last && request.vote >= own;
         let (config, candidate) = (&replica.config, Ballot::from(request.vote).candidate.into());
-        let mut ahead = config.succession().take_while(|it| *it != config.replica);
+        let mut ahead = replica.succession().into_iter().take_while(|it| *it != config.replica);
         replica.state.lock().deferrals += u64::from(granted && ahead.any(|it| it == candidate));
         VoteResponse::new(own, own_last.map(Into::into), granted)
     } else {

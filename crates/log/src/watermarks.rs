@@ -7,6 +7,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::membership::REPLICAS_MAX;
+
 /// It never falls, unless the disk goes back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Watermark {
@@ -18,7 +20,21 @@ pub struct Watermark {
 
 /// The highest that each replica has announced.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Watermarks(pub [Watermark; 3]);
+#[serde(from = "Vec<Watermark>", into = "Vec<Watermark>")]
+pub struct Watermarks(pub [Watermark; REPLICAS_MAX]);
+
+impl From<Vec<Watermark>> for Watermarks {
+    fn from(list: Vec<Watermark>) -> Self {
+        Self(std::array::from_fn(|replica| list.get(replica).copied().unwrap_or_default()))
+    }
+}
+
+impl From<Watermarks> for Vec<Watermark> {
+    fn from(Watermarks(all): Watermarks) -> Self {
+        let last = all.iter().rposition(|it| *it != Watermark::default());
+        all[..last.map_or(0, |last| last + 1)].to_vec()
+    }
+}
 
 impl Watermarks {
     pub fn raise(&mut self, replica: usize, to: Watermark) {
@@ -29,7 +45,7 @@ impl Watermarks {
         other.0.into_iter().enumerate().for_each(|(replica, to)| self.raise(replica, to));
     }
 
-    pub fn generations(self) -> [u32; 3] {
+    pub fn generations(self) -> [u32; REPLICAS_MAX] {
         self.0.map(|watermark| watermark.generation)
     }
 }

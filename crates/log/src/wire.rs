@@ -2,8 +2,11 @@
 //!
 //! A request is the log's number, a heading and a [`Letter`]. The heading is the protocol's wire
 //! version, the sender's index and the letter's own version, so that any release can tell who differs.
-//! A response is a frame with a heading and a letter, followed by a frame with the manifest if one was
+//! A response is a frame with a heading and a letter, followed by frames with the manifest if one was
 //! asked for, or by more letters for a watch.
+//!
+//! Later releases add to a letter only in its extensions, which a reader skips if it does not know them.
+//! A request of an unknown kind gets an empty response.
 
 use std::sync::Arc;
 
@@ -12,8 +15,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::entry::{Ballot, CommandBatch, Entry, Mark, Position, count_through};
-use crate::gate::Standing;
+use crate::gate::Report;
 use crate::history::Offer;
+use crate::membership::{Extensions, Placed, Plan, REPLICAS_MAX};
 use crate::strangers::Sender;
 use crate::time::Reading;
 use crate::watermarks::Watermarks;
@@ -21,7 +25,9 @@ use crate::watermarks::Watermarks;
 /// The protocol's wire version, which a server checks before it passes a request to a log.
 const WIRE_VERSION: u8 = 6;
 /// Of letters, and of the commands in them. Letters with no version had an index here, so below 3.
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
+/// A manifest has no limit, and comes in frames of this size. An empty one ends it.
+pub const PIECE_BYTES: usize = 1 << 20;
 /// Far more than any log reaches, and far enough from overflow.
 const COUNTER_MAX: u64 = 1 << 60;
 
@@ -39,6 +45,7 @@ pub struct Letter<T> {
     pub loss_term: u64,
     pub watermarks: Watermarks,
     pub body: T,
+    pub extensions: Extensions,
 }
 
 pub enum Unreadable {
@@ -79,6 +86,10 @@ pub enum Request {
     ManifestAfter(Vec<crate::deltas::Name>),
     /// A `Ping` of some size.
     Probe(Bytes),
+    /// For the leader to record.
+    Plan(Plan),
+    /// The caller is about to stop. A leader answers once it has put the voters in order.
+    Stopping,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -90,6 +101,8 @@ pub struct Append {
     pub purpose: Purpose,
     /// The batches of this origin come without their commands: see `echoes`.
     pub omitted: Option<u64>,
+    /// With [`Purpose::Oldest`], since a follower that is far behind may not know where its leader is.
+    pub membership: Option<Placed>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,7 +121,7 @@ pub enum Answer {
     /// Not now: the replica is starting, its disk is in trouble, or it does not lead.
     Refused,
     Done,
-    Standing(Standing),
+    Standing(Report),
     Vote {
         ballot: Ballot,
         last: Option<Position>,
@@ -123,6 +136,8 @@ pub enum Answer {
     Manifest(Mark),
     /// How far the leader's own disk has come.
     Synced(Position),
+    /// How far the leader has committed.
+    Committed(Position),
     /// The replica no longer has the commands that were omitted.
     Lacking,
 }
@@ -137,6 +152,9 @@ pub struct Ack {
     /// Its proposal is overdue, and it is not the cause.
     pub is_held_up: bool,
     pub longest_write_ms: u32,
+    /// It has caught up since its start, in files of its own.
+    pub is_whole: bool,
+    pub command_set: u32,
 }
 
 impl Request {
@@ -149,7 +167,7 @@ impl Request {
         match self {
             Self::Vote { ballot, last, .. } => !ballot.elected && owns(ballot, *last),
             Self::Transfer { ballot, last, .. } => ballot.elected && owns(ballot, *last),
-            Self::Append(Append { ballot, previous, entries, committed, .. }) => {
+            Self::Append(Append { ballot, previous, entries, committed, membership, .. }) => {
                 let follows = |before: Option<Position>, entry: &Entry| {
                     let at = Some(entry.position);
                     (owns(ballot, at)
@@ -157,12 +175,16 @@ impl Request {
                         && at > before)
                         .then_some(at)
                 };
+                let mut memberships =
+                    entries.iter().filter_map(Entry::membership).chain(membership.clone());
                 ballot.elected
+                    && memberships.all(|it| it.membership.is_sound())
                     && owns(ballot, *previous)
                     && owns(ballot, *committed)
                     && entries.iter().try_fold(*previous, follows).is_some()
             }
             Self::Propose(batch) => batch.loss_term().is_none(),
+            Self::Plan(plan) => plan.is_sound(),
             _ => true,
         }
     }
@@ -180,6 +202,7 @@ impl<T: Serialize + DeserializeOwned> Letter<T> {
     /// Reads a request without its first byte, or a frame without its length.
     pub fn decode(bytes: &[u8]) -> Result<Self, Unreadable> {
         match *bytes {
+            [_, from, ..] if usize::from(from) >= REPLICAS_MAX => Err(Unreadable::Malformed),
             [WIRE_VERSION, from, VERSION, ref rest @ ..] => {
                 Ok(Self { from, ..bcs::from_bytes(rest).map_err(|_| Unreadable::Malformed)? })
             }

@@ -4,7 +4,10 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use guildhall_host::Disk;
+use guildhall_log::{Members, planned_voters};
 use guildhall_protocol::{GroupId, Hint, PublicKey, SecretKey};
+
+use crate::placement::GOVERNING_VOTERS_MIN;
 
 /// Who may do something that costs this server resources.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -40,10 +43,12 @@ pub struct Config {
     pub addresses: Vec<String>,
     /// A URL for browsers.
     pub web: Option<String>,
-    /// This replica's index in `replicas`.
+    /// This replica's number.
     pub replica: usize,
-    /// Where the replicas call each other: one address for a home alone, or three.
+    /// Where the replicas call each other, by their numbers. A number that none has is left empty.
     pub replicas: Vec<String>,
+    /// Their zones, and which are learners.
+    pub placement: crate::Placement,
     /// Logs and current state.
     pub directory: PathBuf,
     /// Sealed history. By default it is kept in `directory`.
@@ -67,6 +72,8 @@ impl Config {
     pub const LOGS_DEFAULT: u8 = 3;
     /// The most logs that a server can run.
     pub const LOGS_MAX: u8 = 16;
+    /// The newest set of commands that this release applies. One that adds a kind raises it.
+    pub const COMMAND_SET: u32 = 1;
     /// An empty file in the data directory, from before a restore's first write until after its last.
     pub(crate) const RESTORING: &str = "restoring";
     /// Holds the new directories of an upgrade, and this file while they are being swapped in.
@@ -78,15 +85,28 @@ impl Config {
         Hint { server: self.key.public(), addresses: self.addresses.clone() }
     }
 
-    /// Only three replicas can keep a commit through the loss of one.
-    pub fn can_govern(&self) -> bool {
-        self.replicas.len() == 3
+    /// The replicas that it lists.
+    pub fn listed(&self) -> Members {
+        let listed = self.replicas.iter().enumerate().filter(|(_, it)| !it.is_empty());
+        listed.map(|(number, address)| (number, self.placement.member(number, address))).collect()
+    }
+
+    /// The replicas that the server has now. Until its logs are open, those that are listed.
+    pub fn members(&self) -> Members {
+        let recorded = self.placement.recorded.borrow();
+        recorded.as_ref().map_or_else(|| self.listed(), |it| it.members.clone())
     }
 
     /// The numbers of the other replicas.
     pub fn peers(&self) -> impl Iterator<Item = usize> + use<> {
         let own = self.replica;
-        (0..self.replicas.len()).filter(move |&replica| replica != own)
+        self.members().into_keys().filter(move |&replica| replica != own)
+    }
+
+    /// Whether it has enough voters to keep groups.
+    pub fn can_govern(&self) -> bool {
+        planned_voters(&self.members()).len() >= GOVERNING_VOTERS_MIN
+            && self.placement.recorded.borrow().as_ref().is_none_or(|it| it.is_replicated)
     }
 
     /// The number of the log that `group` goes through.
@@ -115,7 +135,8 @@ impl Config {
             logs: self.logs,
             server: self.key.public().0,
             replica: self.replica,
-            addresses: self.replicas.iter().map(|address| address.as_str().into()).collect(),
+            members: self.listed(),
+            command_set: Self::COMMAND_SET,
             directory: self.log_directory(number),
         }
     }

@@ -16,6 +16,7 @@ pub fn config() -> Config {
         replicas: vec!["target:0".into()],
         directory: "/data".into(),
         sealed_directory: None,
+        placement: <_>::default(),
         logs: 1,
         registrations: Allow::Nobody,
         groups: Allow::Nobody,

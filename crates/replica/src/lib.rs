@@ -21,6 +21,7 @@
 #![allow(missing_docs, reason = "a part of guildhall-server, which may change in any release")]
 
 mod allowances;
+mod arranging;
 pub mod backup;
 mod bookings;
 mod checkpoints;
@@ -45,6 +46,7 @@ pub mod legacy;
 mod memory;
 mod open;
 pub mod peer;
+mod placement;
 mod quotas;
 mod replica;
 mod rollback;
@@ -58,6 +60,7 @@ mod unfiled;
 pub mod upkeep;
 mod yielding;
 
+pub use arranging::ArrangeError;
 pub use bookings::Booking;
 pub use config::{Allow, Config};
 pub use disk::Floor;
@@ -65,6 +68,7 @@ pub use fitness::Unfit;
 pub use guildhall_serving::*;
 pub use memory::HeldRequest;
 pub use open::OpenError;
+pub use placement::Placement;
 pub use quotas::{MemberQuotas, Retraction};
 pub use replica::Replica;
 pub use rollback::hold_all;

@@ -195,19 +195,19 @@ impl OpenError {
     }
 }
 
-/// Asks both peers, and has the log's own rule judge their answers.
+/// Asks the peers, and has the log's own rule judge their answers.
 pub(crate) async fn may_be_refilled(
     host: &Host,
     config: &Config,
     (log, history): (u8, Option<History>),
 ) -> bool {
     let request = ReplicaRequest::Standing { log };
-    match join_all(config.peers().map(|it| ask_replica(host, config, it, &request))).await[..] {
-        [Some(PeerFrame::Standing(one)), Some(PeerFrame::Standing(other))] => {
-            may_refill(history, [one, other])
-        }
-        _ => false,
-    }
+    let ask = async |peer| match ask_replica(host, config, peer, &request).await? {
+        PeerFrame::Standing(report) => Some((peer, report)),
+        _ => None,
+    };
+    let reports = join_all(config.peers().map(ask)).await.into_iter().flatten().collect();
+    may_refill(config.replica, history, &reports)
 }
 
 /// Repeats `open` while the files cannot be used, and has it set them aside once both peers are
@@ -231,7 +231,7 @@ async fn open_or_set_aside<T, F: Future<Output = Result<T, OpenError>>>(
         }
         // The disk may give the others' files if it is asked again.
         if matches!(error, OpenError::Store(StoreError::Damaged(_))) || failures >= READS_MAX {
-            if failures >= PEER_WAIT_S || !config.can_govern() {
+            if failures >= PEER_WAIT_S || config.peers().next().is_none() {
                 return Err(if let OpenError::Store(damage) = error {
                     OpenError::Damaged(damage)
                 } else {

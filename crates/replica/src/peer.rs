@@ -13,7 +13,7 @@ use guildhall_flow::CALL_LIMIT;
 use guildhall_host::{Call, Frames, Host, Lane, NetError, Reply, Route};
 pub use guildhall_log::FOREIGN_LEAD_S_MAX;
 pub use guildhall_log::Lent;
-use guildhall_log::Standing;
+use guildhall_log::Report;
 use guildhall_machine::{Ancestry, Foretold, Misdated, NextStep, Refused, Run, Span, TenureId};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{
@@ -242,7 +242,7 @@ pub enum PeerFrame {
     Cut(Cut),
     /// The next bytes of a cut's update.
     Update(Bytes),
-    Standing(Standing),
+    Standing(Report),
     Consent(Signature),
     /// The attempt that names a standby's copy, and how much of each stream it has.
     Following {
@@ -418,10 +418,10 @@ fn begin_call_on(
     (replica, lane): (usize, Lane),
     request: &ReplicaRequest,
 ) -> Option<BoxFuture<'static, Result<Reply, NetError>>> {
-    config.replicas.get(replica).map(|address| {
+    config.members().remove(&replica).map(|member| {
         host.net.call(Call {
             server: config.key.public().0,
-            address: address.as_str().into(),
+            address: member.address.into(),
             lane,
             route: Route::Replica,
             body: encode_versioned(request),

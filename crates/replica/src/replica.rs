@@ -3,7 +3,7 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::{join, join_all, try_join_all};
 use guildhall_flow::UPKEEP_PERIOD;
 use guildhall_host::Host;
 use guildhall_machine::{Cause, Caused, Group, TenureId, Write};
@@ -113,8 +113,13 @@ impl Replica {
         self.policy.read().clone()
     }
 
-    /// Replaces those. `config` has the same key and replicas.
+    /// Replaces those, and the card if the public addresses have changed. `config` has the same key.
     pub fn set_policy(&self, config: Config) {
+        let card = &mut *self.card.lock();
+        if card.value.hint != config.hint() {
+            let serial = (card.value.serial + 1).max(u64::from(self.shards[0].log.now()) * 1000);
+            *card = sign_card(&config, serial);
+        }
         *self.policy.write() = Arc::new(config);
     }
 
@@ -143,7 +148,7 @@ impl Replica {
             return Err(OpenError::Config("the server's name or web address is too long".into()));
         }
         let serving = Serving::new(host.clone());
-        let config = Arc::new(config);
+        let config = Arc::new(Config { placement: config.placement.unopened(), ..config });
         let surveys = survey(&host, &config).await?;
         let (disk, shared) = (host.disk.clone(), config.clone());
         let volumes = host.threads.blocking(move || Volumes::open(disk, &shared)).await;
@@ -154,6 +159,7 @@ impl Replica {
         let opened_format = stores[0].format();
         let open = |store| open_shard(&host, &config, store, &serving.fanout, &report);
         let shards = try_join_all(stores.into_iter().map(open)).await?;
+        config.note_members(&shards);
         let (measured, noting) = (shards.clone(), serving.admission.clone());
         let space = host.threads.blocking(move || Space::new(volumes, measured, noting)).await;
         let space = space.map_err(OpenError::Space)?;
@@ -177,6 +183,7 @@ impl Replica {
         replica.start_tasks();
         replica.spawn(replica.clone().date_card());
         replica.spawn(replica.clone().watch_fitness());
+        replica.spawn(replica.clone().follow_membership());
         let shared = replica.clone();
         replica.spawn(async move { shared.space.keep_measuring().await });
         let shared = replica.clone();
@@ -188,12 +195,13 @@ impl Replica {
             let shared = replica.clone();
             replica.spawn(async move { shared.memory.keep_freeing(&shard).await });
         }
-        for (index, peer) in replica.config.peers().enumerate() {
-            let shared = replica.clone();
-            replica.spawn(async move { shared.space.keep_exchanging(index, peer).await });
-            let shared = replica.clone();
-            replica.spawn(async move { shared.memory.introduce(peer).await });
-        }
+        let shared = replica.clone();
+        replica.spawn(async move {
+            let Self { space, memory, .. } = &*shared;
+            shared
+                .for_each_fellow(|peer| join(space.keep_exchanging(peer), memory.introduce(peer)))
+                .await
+        });
         Ok(replica)
     }
 
@@ -221,7 +229,8 @@ impl Replica {
             // The local clock orders two starts within one second, and can add no more than that.
             let (agreed_ms, wall) = (u64::from(log.now()) * 1000, self.host.clock.wall());
             let serial = (wall.as_millis() as u64).clamp(agreed_ms, agreed_ms + 999);
-            *self.card.lock() = sign_card(&self.config, serial);
+            let card = sign_card(&self.policy(), serial);
+            *self.card.lock() = card;
             if is_confirmed {
                 return;
             }

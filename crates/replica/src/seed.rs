@@ -120,8 +120,10 @@ impl Seed {
             view.commit_seeded_homes(id);
         }
         for (log, (view, archive)) in (0..).zip(views.iter().zip(&self.archives)) {
-            let (directory, replicas) =
-                (self.config.log_directory(log), self.config.replicas.len());
+            let (directory, replicas) = (
+                self.config.log_directory(log),
+                guildhall_log::planned_voters(&self.config.listed()),
+            );
             let mark = guildhall_log::seed(&*self.disk, &directory, replicas, view.time);
             guildhall_machine::save(
                 archive,

@@ -45,6 +45,7 @@ pub use guildhall_replica::{
     Allow, Build, Config, DiskStatus, MemberQuotas, Mismatches, OpenError, Salvaged, Unfit, backup,
     legacy, salvage, seed,
 };
+pub use guildhall_replica::{ArrangeError, Placement};
 pub use operate::ConfirmTimeError;
 pub use server::Server;
 pub use status::{FullGroup, GroupStatus, Status, Unreached};

@@ -1,9 +1,12 @@
 //! What an operator can ask of a running replica.
 
+use std::collections::BTreeSet;
+
 use guildhall_authority::{Reopening, Risk};
-use guildhall_log::Doubt;
+use guildhall_log::{Doubt, Members};
 use guildhall_machine::Command;
 use guildhall_protocol::{GroupId, Problem, PublicKey, Time};
+use guildhall_replica::ArrangeError;
 
 use crate::Server;
 
@@ -39,9 +42,20 @@ impl Server {
         self.authority.confirm_silence().await
     }
 
-    /// Goes by the allow lists of `config` from now on. It has the same key and replicas as before.
+    /// Goes by the allow lists and the public addresses of `config` from now on. It has the same key.
     pub fn reload(&self, config: crate::Config) {
         self.replica.set_policy(config);
+    }
+
+    /// Records that the server should have these `members`, which its logs then bring about.
+    /// Returns what is still to be done, in words, so repeat it until that is nothing.
+    pub async fn arrange(&self, members: Members) -> Result<BTreeSet<String>, ArrangeError> {
+        self.replica.arrange(members).await
+    }
+
+    /// Takes the operator's word that these replicas are lost for good, so that logs which wait for them go on.
+    pub fn give_up(&self, replicas: &BTreeSet<usize>) {
+        self.replica.shards.iter().for_each(|shard| shard.log.give_up(replicas.clone()));
     }
 
     /// Takes the operator's yes to `doubt`, for the start that is under way.

@@ -66,9 +66,10 @@ impl Server {
     ) -> Result<Arc<Self>, OpenError> {
         let replica = Replica::open(host, config, report).await?;
         let authority = Authority::new(replica.clone());
-        let Config { replicas, replica: index, .. } = &*replica.config;
-        let place =
-            Place { hint: replica.config.hint(), replicas: replicas.clone(), replica: *index };
+        let (listed, hint) = (replica.config.listed(), replica.config.hint());
+        let rank = listed.range(..replica.config.replica).count();
+        let replicas = listed.into_values().map(|member| member.address).collect();
+        let place = Place { hint, replicas, replica: rank };
         let (directory, local) = (Logs(replica.clone()), Local(authority.clone()));
         let home = Home::start(replica.serving.clone(), place, directory, Some(Box::new(local)));
         for shard in &replica.shards {
@@ -107,8 +108,8 @@ impl Server {
     /// Passes leadership on, tells open tails to resume elsewhere, and stops.
     pub async fn shutdown(&self) {
         let shards = &self.replica.shards;
+        join_all(shards.iter().map(|shard| shard.log.prepare_stop())).await;
         self.draining.store(true, Ordering::Relaxed);
-        join_all(shards.iter().map(|shard| shard.log.step_down())).await;
         self.replica.trunks.close_all();
         self.home.close_all();
         shards.iter().for_each(|shard| shard.state.hubs.end_all());

@@ -231,7 +231,10 @@ impl Server {
         let views: Vec<_> = self.replica.shards.iter().map(|shard| shard.view()).collect();
         let groups = || views.iter().flat_map(|view| view.groups.values());
         let is_healthy = |log: &guildhall_log::Status| {
-            log.available && !matches!(log.phase, guildhall_log::Phase::DiskTrouble { .. })
+            log.available
+                && !matches!(log.phase, guildhall_log::Phase::DiskTrouble { .. })
+                // Until it votes again, the restart of another would stop the server.
+                && !log.voted_out().any(|it| it == self.replica.config.replica)
         };
         let (own, now) = (self.replica.config.key.public(), self.replica.shards[0].log.now());
         let stops = Vec::from_iter(views.iter().flat_map(|view| {

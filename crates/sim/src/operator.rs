@@ -153,6 +153,7 @@ impl Operator {
             web: None,
             replica,
             replicas: addresses,
+            placement: <_>::default(),
             directory: "/data".into(),
             sealed_directory: self.sealed_apart.then(|| "/sealed".into()),
             logs: self.logs,

@@ -23,7 +23,8 @@ const CALL_BYTES: usize = 4 << 10;
 pub fn gatherer(local: &LocalTenure) -> Answer<Option<usize>> {
     let config = &local.replica().config;
     // Any address but a replica's own may be a balancer's.
-    if BTreeSet::from_iter(&config.addresses) == BTreeSet::from_iter(&config.replicas) {
+    let own = config.replicas.iter().filter(|it| !it.is_empty());
+    if BTreeSet::from_iter(&config.addresses) == BTreeSet::from_iter(own) {
         return Ok(None);
     }
     let leader = local.shard().log.status().leader.ok_or(Problem::Unavailable)?;

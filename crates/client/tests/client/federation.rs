@@ -50,6 +50,7 @@ pub fn config(name: &str, replicas: usize, replica: usize) -> Config {
         replicas: addresses,
         directory: "/data".into(),
         sealed_directory: None,
+        placement: <_>::default(),
         logs: 1,
         registrations: Allow::Anyone,
         groups: Allow::Anyone,

@@ -22,6 +22,7 @@ mod purge;
 mod raids;
 mod reading;
 mod reopen;
+mod replicas;
 mod retire;
 mod salvage;
 mod server;

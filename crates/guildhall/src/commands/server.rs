@@ -28,6 +28,8 @@ pub enum ServerCommand {
         #[arg(long, value_name = "FILE", default_value = FILE_NAME)]
         config: PathBuf,
     },
+    /// Give a running server the replicas that its config lists: add, remove or move any
+    Replicas(super::replicas::Replicas),
     /// Have a running server believe its clocks, after a leap or a long outage
     ConfirmTime(ConfirmTime),
     /// Have groups go on without their silent witnesses. Only if no disk went back, and none was rescued
@@ -62,7 +64,7 @@ pub struct ConfirmTime {
 pub struct Recipient {
     /// The server's config file
     #[arg(long, global = true, value_name = "FILE", default_value = FILE_NAME)]
-    config: PathBuf,
+    pub(super) config: PathBuf,
     /// The replica to tell, which tells the others [default: the first that takes it]
     #[arg(long, global = true, value_name = "N")]
     replica: Option<usize>,
@@ -90,7 +92,7 @@ pub struct Init {
     /// A label that members see
     #[arg(long)]
     name: String,
-    /// The replicas: three, or one for a server that is a home only
+    /// The replicas: three or five, or one for a server that is a home only
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
     #[arg(default_value = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402")]
     replicas: Vec<Address>,
@@ -129,6 +131,7 @@ impl ServerCommand {
             Self::ConfirmCopies(recipient) => recipient.settle(Doubt::Copies, output),
             Self::Begin(recipient) => recipient.settle(Doubt::New, output),
             Self::ConfirmLoss(recipient) => recipient.settle(Doubt::Loss, output),
+            Self::Replicas(replicas) => replicas.run(output),
             Self::Salvage(salvage) => salvage.run(output),
             Self::Reopen(reopen) => reopen.run(output),
             Self::Retire(retire) => retire.run(output),
@@ -168,7 +171,7 @@ impl Recipient {
                 (
                     done,
                     refused,
-                    "start all three replicas, and see `guildhall status`, on a replica's host",
+                    "start all replicas, and see `guildhall status`, on a replica's host",
                 )
             }
         };

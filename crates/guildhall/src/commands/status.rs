@@ -11,7 +11,7 @@ use guildhall_server::{DiskStatus, FullGroup, GroupStatus, Mismatches, Status, U
 use serde_json::json;
 
 use super::front_status::{self, Fronts};
-use super::{values, verdict};
+use super::{replicas, values, verdict};
 use crate::config::{Config, FILE_NAME};
 use crate::failure::{Failure, Outcome};
 use crate::files;
@@ -67,7 +67,10 @@ impl StatusCommand {
             (verdict::of_replicas(&answers), verdict::of_server(&answers));
         for ((replica, port), answer) in ports.into_iter().zip(answers) {
             match answer {
-                Ok(status) => output.emit_lines(&status, describe(&status))?,
+                Ok(status) => {
+                    let lines = [describe(&status), replicas::describe(&config, &status)].concat();
+                    output.emit_lines(&status, lines)?
+                }
                 Err(error) => output.emit(
                     json!({ "replica": replica, "serving": false, "error": error }),
                     format_args!("replica {replica}: no status from {port}: {error}"),
@@ -109,15 +112,17 @@ pub(super) fn until<T>(deadline: Instant, ask: impl Fn() -> (bool, T)) -> T {
 pub fn chosen_replicas(config: &Config, named: Option<usize>) -> Outcome<Vec<usize>> {
     match named {
         Some(_) => Ok(vec![config.choose_replica(named)?]),
-        None => Ok((0..config.replicas.len()).collect()),
+        None => Ok(config.members().into_keys().collect()),
     }
 }
 
 pub fn operator_port(config: &Config, replica: usize) -> Outcome<SocketAddr> {
-    config.replicas[replica].operator.as_ref().map(|port| port.0).ok_or_else(|| {
-        Failure::local(format_args!("replica {replica} has no operator port"))
-            .next("add operator = \"127.0.0.1:7410\" to its table, and restart it")
-    })
+    config.replica(replica).and_then(|it| it.operator.as_ref()).map(|port| port.0).ok_or_else(
+        || {
+            Failure::local(format_args!("replica {replica} has no operator port"))
+                .next("add operator = \"127.0.0.1:7410\" to its table, and restart it")
+        },
+    )
 }
 
 fn ask(config: &Config, replica: usize, line: Line) -> Result<Status, String> {
@@ -218,7 +223,7 @@ fn describe(status: &Status) -> Vec<String> {
     }));
     lines.extend(status.diverged_logs.iter().map(|log| {
         format!(
-            "  log {log} DIFFERS from both other replicas: move this one's data aside, and restart"
+            "  log {log} DIFFERS from the other replicas: move this one's data aside, and restart"
         )
     }));
     lines.extend(status.unsettled.iter().map(
@@ -259,7 +264,7 @@ fn describe_differences(logs: &[guildhall_log::Status]) -> Vec<String> {
     {
         lines.push(format!("  log {} DIFFERS between replicas: {difference}", log.number));
         steps.insert(match difference {
-            Difference::Release { .. } => "  Run the same release on all three.",
+            Difference::Release { .. } => "  Run the same release on all replicas.",
             Difference::Logs { .. } => {
                 "  Set `logs` to what the server was made with, and restart the replica that had it wrong."
             }

@@ -30,6 +30,8 @@ pub fn of_replicas<E>(answers: &[Result<Status, E>]) -> Outcome {
         || any(|it| it.unfit >= Some(Unfit::DiskFails))
     {
         CHECK_DISKS
+    } else if any_log(|it| *it == Phase::Outside) {
+        "add it with `guildhall server replicas`, or stop it if it was removed"
     } else if any_log(|it| *it == Phase::Uncalled) {
         "check this replica's address in the other hosts' configs, and that no other process has it"
     } else if is_missing {

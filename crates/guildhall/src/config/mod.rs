@@ -2,6 +2,7 @@
 
 mod draft;
 mod quotas;
+mod replicas;
 #[cfg(test)]
 mod tests;
 mod values;
@@ -81,6 +82,9 @@ pub struct Process {
     pub operator: Option<Text<SocketAddr>>,
     pub web: Option<Text<SocketAddr>>,
     pub source_ip: Option<Text<IpAddr>>,
+    number: Option<usize>,
+    zone: Option<Text<String>>,
+    learner: Option<bool>,
 }
 
 impl Process {
@@ -135,17 +139,14 @@ impl Config {
     }
 
     fn check_replicas(&self) -> Result<(), String> {
-        let count = self.replicas.len();
-        if count != 1 && count != 3 {
-            return Err(format!("a server has one [[replica]] or three, not {count}"));
-        }
+        let count = self.check_placement()?;
         if count == 1 && (self.allow.groups != Who::Nobody || self.allow.handoffs != Who::Nobody) {
             return Err("a server of one replica is a home only: set `groups` and `handoffs` \
-                to \"nobody\", or add two more; see \"Grow to three replicas\" in the manual"
+                to \"nobody\", or add two more; see \"Placing replicas\" in the manual"
                 .into());
         }
         let mut seen = BTreeSet::new();
-        let replicas = self.replicas.iter().enumerate().map(|it| ("replica", it));
+        let replicas = self.numbered().map(|it| ("replica", it));
         for (kind, (index, replica)) in
             replicas.chain(self.fronts.iter().enumerate().map(|it| ("front", it)))
         {
@@ -194,6 +195,7 @@ impl Config {
     }
 
     /// What a process that started on `self` can take of `later`. The rest needs a restart.
+    /// Other replicas' tables count only for the public addresses, since the logs know their members.
     pub fn reloaded(&self, later: &Self) -> Self {
         let Self {
             key_file,
@@ -201,10 +203,8 @@ impl Config {
             data_directory,
             sealed_directory,
             logs,
-            public_addresses,
             allow_private_addresses,
             web,
-            replicas,
             ..
         } = self.clone();
         Self {
@@ -213,24 +213,9 @@ impl Config {
             data_directory,
             sealed_directory,
             logs,
-            public_addresses,
             allow_private_addresses,
             web,
-            replicas,
             ..later.clone()
-        }
-    }
-
-    /// The replica that `--replica` means.
-    pub fn choose_replica(&self, chosen: Option<usize>) -> Outcome<usize> {
-        match (chosen, self.replicas.len()) {
-            (None, 1) => Ok(0),
-            (Some(index), count) if index < count => Ok(index),
-            (_, 1) => {
-                Err(Failure::usage("this server has one replica").next("leave --replica out"))
-            }
-            _ => Err(Failure::usage("this server has replicas 0, 1 and 2")
-                .next("say which one this is: --replica N")),
         }
     }
 
@@ -240,11 +225,6 @@ impl Config {
             Failure::usage(format_args!("the config has no front {number}"))
                 .next("add a [[front]] table with its `address`; fronts are numbered from 0")
         })
-    }
-
-    /// Where the server's own processes call its replicas.
-    pub fn replica_addresses(&self) -> Vec<String> {
-        self.replicas.iter().map(|replica| replica.address.0.to_string()).collect()
     }
 
     /// The key file.

@@ -34,6 +34,7 @@ pub async fn run(config: &Config, number: usize, key: &SecretKey, mut stop: Stop
     let reloader = Reloader {
         started: config.clone(),
         front: Some(number),
+        replica: None,
         certificate,
         origins: options.connections.origins(),
         apply: Box::new(|_| ()),

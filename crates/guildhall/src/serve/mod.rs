@@ -44,7 +44,7 @@ pub struct Serve {
     /// The server's config file, the same on every replica and front
     #[arg(long, value_name = "FILE", default_value = FILE_NAME)]
     config: PathBuf,
-    /// Which replica this process is: 0, 1 or 2. Not needed for a server of one
+    /// Which replica this process is, by its number. Not needed for a server of one
     #[arg(long, value_name = "N")]
     replica: Option<usize>,
     /// Run this [[front]] of the config, from 0, and no replica. It needs no disk
@@ -155,7 +155,7 @@ async fn start(
     key: SecretKey,
     disk: Arc<LockedDisk>,
 ) -> Outcome<(Arc<Server>, Vec<Task>)> {
-    let replica = &config.replicas[index];
+    let replica = config.replica(index).expect("it was chosen from the config");
     let logs = config.logs.unwrap_or(guildhall_server::Config::LOGS_DEFAULT);
     let bound = Listeners::bind(config, replica, logs)?;
     let opening = Arc::new(operator::Opening::default());
@@ -178,6 +178,7 @@ async fn start(
     let reloader = Reloader {
         started: config.clone(),
         front: None,
+        replica: Some(index),
         certificate: bound.certificate.clone(),
         origins: options.connections.origins(),
         apply: Box::new(move |later| running.reload(server_config(later, index, key.clone()))),
@@ -201,14 +202,15 @@ fn listening<T>(address: SocketAddr, result: std::io::Result<T>) -> Outcome<T> {
 }
 
 pub fn host(config: &Config, replica: usize, identity: Identity) -> Outcome<Host> {
-    host_of(config, &config.replicas[replica], &config.hint(PublicKey(identity.key())), identity)
+    let own = config.replica(replica).expect("it was chosen from the config");
+    host_of(config, own, &config.hint(PublicKey(identity.key())), identity)
 }
 
 /// That of the process `own`, which calls its own server at `public`.
 fn host_of(config: &Config, own: &Process, public: &Hint, identity: Identity) -> Outcome<Host> {
     let replicas = Vec::from_iter(config.replica_addresses().into_iter().map(Arc::from));
     let options = NetOptions {
-        replicas: replicas.clone(),
+        replicas: config.addresses_by_number().into_iter().map(Arc::from).collect(),
         allow_private_addresses: config.allow_private_addresses == Some(true),
         allow_loopback: config.allow_private_addresses.is_none() && config.is_on_loopback(),
         source_ip: own.source_ip.as_ref().map(|ip| ip.0),
@@ -238,7 +240,8 @@ pub fn server_config(config: &Config, replica: usize, key: SecretKey) -> guildha
         name: config.name.0.clone(),
         web: config.web_url(),
         replica,
-        replicas: config.replica_addresses(),
+        replicas: config.addresses_by_number(),
+        placement: config.placement(),
         directory: config.directory(replica),
         sealed_directory: Some(config.sealed_directory(replica)),
         logs: config.logs.unwrap_or(guildhall_server::Config::LOGS_DEFAULT),

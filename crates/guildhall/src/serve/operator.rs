@@ -1,5 +1,6 @@
 //! The operator's private port: `/health`, `/status`, `/metrics`, and what the operator confirms.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -11,7 +12,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use guildhall_host::{Clock, SystemClock};
 use guildhall_protocol::{Claim, GroupId, Hash, SecretKey, Signature, Tag, Time, hash};
-use guildhall_server::{Doubt, Front, FrontStatus, Server, Status};
+use guildhall_server::{ArrangeError, Doubt, Front, FrontStatus, Server, Status};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -248,6 +249,10 @@ pub enum Order {
     Drop { group: GroupId },
     /// List, block or delete accounts or groups, or keep tokens.
     Admin(super::admin::AdminOrder),
+    /// Have these replicas from now on.
+    Arrange(guildhall_log::Members),
+    /// Go on without these replicas, which are lost for good.
+    GiveUp(BTreeSet<usize>),
 }
 
 impl Order {
@@ -272,6 +277,15 @@ async fn obey(
         }
         Order::Rescue { server: lost, anyway } => {
             server.rescue(lost, anyway).await.map(|it| json!(it)).or(Err(unserved))
+        }
+        Order::Arrange(members) => match server.arrange(members).await {
+            Err(ArrangeError::Unavailable) => Err(unserved),
+            outcome => Ok(json!(outcome.map_err(|why| why.to_string()))),
+        },
+        Order::GiveUp(replicas) => {
+            tracing::warn!(?replicas, "the operator has given these replicas up");
+            server.give_up(&replicas);
+            Ok(Value::Null)
         }
         Order::Retire => server.retirement().await.map(|it| json!(it)).or(Err(unserved)),
         Order::Drop { group } => server.drop_stopped(group).await.map(|()| Value::Null),

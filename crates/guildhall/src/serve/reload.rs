@@ -32,6 +32,8 @@ pub struct Reloader {
     pub started: Config,
     /// Its number, if it is a front. No other process needs that table.
     pub front: Option<usize>,
+    /// The same for a replica.
+    pub replica: Option<usize>,
     pub certificate: Option<WebCertificate>,
     pub origins: guildhall_host::Origins,
     /// Takes what may change.
@@ -90,7 +92,13 @@ impl Reloader {
         self.origins.set_quotas(taken.quotas.of_addresses());
         (self.apply)(&taken);
         let keeps_table = |front: usize| later.fronts.get(front) == self.started.fronts.get(front);
-        match taken == later && self.front.is_none_or(keeps_table) {
+        let is_same = match self.replica {
+            Some(own) => later.replica(own).is_none_or(|table| {
+                self.started.replica(own).is_some_and(|started| started.listens_as(table))
+            }),
+            None => later.replica_addresses() == self.started.replica_addresses(),
+        };
+        match taken == later && is_same && self.front.is_none_or(keeps_table) {
             true => Ok(()),
             false => Err(Failure::local("the config has a change that needs a restart")),
         }

@@ -210,6 +210,7 @@ impl Setup<'_> {
             web: None,
             replica: 0,
             directory: directory.into(),
+            placement: <_>::default(),
             sealed_directory: self.seals_apart.then(|| sealed_part(directory)),
             logs: Config::LOGS_DEFAULT,
             registrations: Allow::Anyone,

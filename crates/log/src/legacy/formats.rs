@@ -3,38 +3,19 @@
 //! Neither names a history. Format 1 has no stamp, saved time, salt or sync mark, and each of its
 //! checksums starts at 0.
 
-use crate::entry::{Ballot, Mark, Position};
-use crate::history::{History, Lineage};
-use crate::time::SavedTime;
+use crate::entry::Mark;
+use crate::wal::format::older::of_format_2;
 use crate::wal::format::{
-    self, HEADER_BYTES, Index, Original, Owner, Record, SYNC_MARK_BYTES, read_frame, sync_mark,
+    self, HEADER_BYTES, Index, Record, SYNC_MARK_BYTES, read_frame, sync_mark,
 };
-use crate::watermarks::Watermarks;
-
-type IndexFormat1 = (Owner, Ballot, Option<Position>, Vec<(u64, u64)>);
-type IndexFormat2 = (IndexFormat1, Option<u8>, Option<SavedTime>);
 
 /// One of format 1 belongs to the `replica` that has it.
 pub fn read_index(file: &[u8], replica: u8) -> Option<Index> {
-    let ((owner, ballot, trimmed, segments), stamp, time): IndexFormat2 =
-        match (format::version(file)?, &file[HEADER_BYTES..]) {
-            (1, rest) => (read_frame(rest, 0)?.body, Some(replica), None),
-            (2, rest) => read_frame(rest, 0)?.body,
-            _ => return format::read_index(file),
-        };
-    Some(Index {
-        owner,
-        ballot,
-        trimmed,
-        segments,
-        stamp,
-        time,
-        lineage: Lineage::of(History::default()),
-        original: Original::Unknown,
-        tally: None,
-        generation: 0,
-        watermarks: Watermarks::default(),
-    })
+    match (format::version(file)?, &file[HEADER_BYTES..]) {
+        (1, rest) => Some(of_format_2((read_frame(rest, 0)?.body, Some(replica), None))),
+        (2, rest) => Some(of_format_2(read_frame(rest, 0)?.body)),
+        _ => format::read_index(file),
+    }
 }
 
 /// The records of a segment. `None` if they end before `synced_size`, or before a sync mark.
@@ -64,9 +45,12 @@ pub fn read_mark(bytes: &[u8]) -> Option<(Mark, bool)> {
     match bytes.split_first()? {
         (1, mark) => {
             let (position, time) = bcs::from_bytes(mark).ok()?;
-            Some((Mark { position, time, loss_term: 0 }, true))
+            Some((Mark { position, time, ..Mark::default() }, true))
         }
-        (2, mark) => Some((bcs::from_bytes(mark).ok()?, true)),
+        (2, mark) => {
+            let (position, time, loss_term) = bcs::from_bytes(mark).ok()?;
+            Some((Mark { position, time, loss_term, membership: None }, true))
+        }
         _ => Some((Mark::decode(bytes)?.0, false)),
     }
 }

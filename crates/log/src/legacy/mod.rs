@@ -85,7 +85,7 @@ impl OldLog {
         };
         let index = formats::read_index(&bytes, config.replica as u8)
             .ok_or_else(|| damaged(format!("{INDEX_NAME} fails its checksum")))?;
-        Files::new(host, config).check_owner(index.owner)?;
+        Files::new(host, config).check_owner(&index.owner)?;
         let mut log = Self {
             is_older: is_old_mark || index.is_older(),
             history: index
@@ -120,7 +120,7 @@ impl OldLog {
     fn take(&mut self, record: Record) {
         let (from_index, entry) = match record {
             Record::Ballot(ballot) => return self.term = ballot.term,
-            Record::Watermarks(_) => return,
+            Record::ThreeWatermarks(_) | Record::Watermarks(_) => return,
             Record::Truncate(index) => (index, None),
             Record::Entry(entry) => (entry.position.index, Some(entry)),
         };
@@ -152,7 +152,7 @@ impl OldLog {
     /// Each entry's position, and what it holds as it is encoded, unless it only begins a term.
     pub fn entries(&self) -> impl Iterator<Item = (Position, Option<Vec<u8>>)> {
         let encode = |content| bcs::to_bytes(content).expect("it was decoded");
-        self.entries.iter().map(move |it| (it.position, it.content.as_ref().map(encode)))
+        self.entries.iter().map(move |it| (it.position, it.stamped().map(encode)))
     }
 
     /// Shows `each` what the entries hold from the checkpoint `through` one of them.
@@ -161,12 +161,12 @@ impl OldLog {
         through: Option<Position>,
         mut each: impl FnMut(Position, Vec<Logged>),
     ) -> Replayed {
-        let (mut mark, saved) = (self.checkpoint, self.checkpoint.position);
+        let (mut mark, saved) = (self.checkpoint.clone(), self.checkpoint.position);
         let is_due =
             |entry: &&Entry| Some(entry.position) > saved && Some(entry.position) <= through;
-        for Entry { position, content } in self.entries.iter().filter(is_due) {
+        for entry @ Entry { position, .. } in self.entries.iter().filter(is_due) {
             mark.position = Some(*position);
-            let Some(content) = content else { continue };
+            let Some(content) = entry.stamped() else { continue };
             mark.time = mark.time.max(content.time);
             let loss = content.batch.loss_term().filter(|term| *term > mark.loss_term);
             mark.loss_term = loss.unwrap_or(mark.loss_term);

@@ -3,24 +3,27 @@
 mod network;
 mod storage;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use openraft::entry::RaftPayload;
 use openraft::impls::leader_id_std::LeaderId;
 use openraft::type_config::alias::{EntryOf, LogIdOf, SnapshotOf, StoredMembershipOf, VoteOf};
-use openraft::{EntryPayload, Membership, SnapshotMeta, SnapshotPolicy};
+use openraft::{EmptyNode, SnapshotMeta, SnapshotPolicy};
 
 use self::storage::Entries;
-use crate::entry::{Ballot, Entry, Mark, Position};
+use crate::entry::{Ballot, Content, Entry, Mark, Position, Stamped};
+use crate::membership::{Membership, Placed};
 use crate::orders::Staged;
 use crate::replica::{Commits, Raft, Replica, Types};
 use crate::timing;
+
+type RaftMembership = openraft::Membership<u64, EmptyNode>;
 
 /// A fetched state on its way to the machine. A leader's snapshots are only positions.
 type SnapshotData = Option<(Mark, Staged)>;
 
 /// Starts Raft as a follower whose machine has applied up to `applied`.
-pub async fn start(replica: &Arc<Replica>, applied: Option<Position>) -> std::io::Result<Raft> {
+pub async fn start(replica: &Arc<Replica>, applied: Mark) -> std::io::Result<Raft> {
     let lease_ms = timing::ROUND_TRIP_MAX.as_millis() as u64;
     let config = openraft::Config {
         heartbeat_interval: timing::HEARTBEAT.as_millis() as u64,
@@ -45,20 +48,46 @@ pub async fn start(replica: &Arc<Replica>, applied: Option<Position>) -> std::io
     Raft::new(id, config, network, entries, commits).await.map_err(std::io::Error::other)
 }
 
-pub fn snapshot(
-    replica: &Replica,
-    position: Option<Position>,
-    data: SnapshotData,
-) -> SnapshotOf<Types, SnapshotData> {
-    let meta =
-        SnapshotMeta { last_log_id: position.map(Into::into), last_membership: members(replica) };
+pub fn snapshot(position: Option<Position>, data: SnapshotData) -> SnapshotOf<Types, SnapshotData> {
+    let placed = data.as_ref().and_then(|(mark, _)| mark.membership.as_ref());
+    let last_membership = placed.map(stored).unwrap_or_default();
+    let meta = SnapshotMeta { last_log_id: position.map(Into::into), last_membership };
     openraft::Snapshot { meta, snapshot: data }
 }
 
-/// The members are the indexes, always. No entry names them, so there is nothing to initialize.
-fn members(replica: &Replica) -> StoredMembershipOf<Types> {
-    let voters: BTreeSet<u64> = (0..replica.config.addresses.len() as u64).collect();
-    StoredMembershipOf::<Types>::new(None, Membership::new_with_defaults(vec![voters], []))
+fn stored(Placed { position, membership }: &Placed) -> StoredMembershipOf<Types> {
+    StoredMembershipOf::<Types>::new(position.map(Into::into), (&**membership).into())
+}
+
+impl From<&Membership> for RaftMembership {
+    fn from(membership: &Membership) -> Self {
+        let id = |number: &usize| *number as u64;
+        let voters = membership.voters.iter().map(id).collect();
+        Self::new_with_defaults(vec![voters], membership.members.keys().map(id))
+    }
+}
+
+impl RaftPayload for Content {
+    type D = Stamped;
+    type Membership = RaftMembership;
+
+    fn blank() -> Self {
+        Self::Blank
+    }
+
+    fn with_normal(self, stamped: Stamped) -> Self {
+        Self::Batch(stamped)
+    }
+
+    /// openraft is only ever given a content that has the membership already, with more to it.
+    fn with_membership(self, membership: RaftMembership) -> Self {
+        assert_eq!(self.get_membership(), Some(membership), "openraft makes no membership itself");
+        self
+    }
+
+    fn get_membership(&self) -> Option<RaftMembership> {
+        if let Self::Membership(membership) = self { Some((&**membership).into()) } else { None }
+    }
 }
 
 impl From<Position> for LogIdOf<Types> {
@@ -89,17 +118,12 @@ impl From<VoteOf<Types>> for Ballot {
 
 impl From<Entry> for EntryOf<Types> {
     fn from(entry: Entry) -> Self {
-        let payload = entry.content.map_or(EntryPayload::Blank, EntryPayload::Normal);
-        Self { log_id: entry.position.into(), payload }
+        Self { log_id: entry.position.into(), payload: entry.content }
     }
 }
 
 impl From<EntryOf<Types>> for Entry {
     fn from(entry: EntryOf<Types>) -> Self {
-        let content = match entry.payload {
-            EntryPayload::Normal(stamped) => Some(stamped),
-            EntryPayload::Blank | EntryPayload::Membership(_) => None,
-        };
-        Self { position: entry.log_id.into(), content }
+        Self { position: entry.log_id.into(), content: entry.payload }
     }
 }

@@ -8,6 +8,7 @@ use futures::future::{BoxFuture, ready};
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
 use guildhall_flow::{UPKEEP_PERIOD, WAIT_LIMIT};
+use guildhall_host::NetError;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
@@ -64,7 +65,7 @@ impl PeerClient {
     /// Returns once nothing has moved to or from the peer for [`WAIT_LIMIT`]. Entries may take any
     /// time to cross a slow link, and sending them again would only take as long again.
     async fn until_still(&self) {
-        let progress = || self.replica.host.net.progress(&self.replica.config.addresses[self.peer]);
+        let progress = || self.replica.progress_at(self.peer);
         let (mut moved, mut moved_at) = (None, Instant::now());
         while moved_at.elapsed() < WAIT_LIMIT {
             sleep(UPKEEP_PERIOD).await;
@@ -75,6 +76,25 @@ impl PeerClient {
         }
     }
 
+    /// A learner cannot lead, so if it had the longest log the voters might wait for it for ever.
+    /// It is sent only what is committed. Returns whether the request is.
+    async fn until_committed_for_learner(&self, request: &AppendEntriesRequest<Types>) -> bool {
+        let Self { replica, peer, .. } = self;
+        if replica.is_voter(*peer) {
+            return false;
+        }
+        let count = count_through(request.last_log_id().map(Position::from));
+        let (mut committed, mut memberships) =
+            (replica.committed.subscribe(), replica.wal.watch_memberships());
+        tokio::select! {
+            biased;
+            _ = committed.wait_for(|committed| *committed >= count) => {}
+            _ = memberships.wait_for(|it| it.newest().membership.voters.contains(peer)) => return false,
+        }
+        // Under a later leader, other entries may have been committed in their place.
+        replica.wal.ballot() == request.vote.into()
+    }
+
     async fn replicate(
         &self,
         request: AppendEntriesRequest<Types>,
@@ -82,6 +102,10 @@ impl PeerClient {
         // An error makes openraft drop its plan for this follower, and find that it needs a refill.
         if !self.is_for_heartbeats && self.starts_before_trim(&request) {
             return Err(CallError::NeedsRefill.into());
+        }
+        let mut request = request;
+        if !request.entries.is_empty() && self.until_committed_for_learner(&request).await {
+            request.leader_commit = request.leader_commit.max(request.last_log_id());
         }
         let rests = self.replica.state.lock().next_heartbeat_at.is_some();
         let purpose = match self.in_flight.fetch_add(1, Ordering::Relaxed) {
@@ -114,6 +138,8 @@ impl PeerClient {
                 committed: request.leader_commit.map(Into::into),
                 purpose,
                 omitted,
+                membership: (purpose == Purpose::Oldest)
+                    .then(|| replica.wal.memberships().newest().clone()),
             };
             match (self.is_for_heartbeats, entries.is_empty()) {
                 (true, _) => replica.call(*peer, Request::Append(append), SHORT_CALL).await,
@@ -126,7 +152,8 @@ impl PeerClient {
             }
         };
         let origin = replica.echoes.origins.lock()[*peer];
-        let mut answer = send(origin).await?;
+        replica.state.lock().followers[*peer].unanswered_since.get_or_insert(sent_at);
+        let mut answer = send(origin).await.inspect_err(|error| self.note_failure(error))?;
         if matches!(answer, Answer::Lacking) {
             replica.echoes.origins.lock()[*peer] = None;
             answer = send(None).await?;
@@ -135,7 +162,7 @@ impl PeerClient {
             let is_current = replica.state.lock().ballot == ballot;
             if is_current {
                 note(&mut replica.state.lock().followers[*peer]);
-                replica.touch(sent_at, purpose == Purpose::Resting);
+                replica.note_answer(*peer, sent_at, purpose == Purpose::Resting);
             }
         };
         match (answer, previous) {
@@ -146,13 +173,24 @@ impl PeerClient {
                 Ok(Err(AppendError::Conflict { log_id, hint }))
             }
             (Answer::Appended(ack), _) => {
-                note(&|follower| follower.acknowledged(count_through(last), ack.would_lead));
-                // Step 6 of the start rule. openraft would commit on the two followers' word alone.
+                note(&|follower| follower.acknowledged(count_through(last), ack));
+                // Step 6 of the start rule. openraft would commit on the followers' word alone.
                 let own_sync = fitness::until_synced(replica, last, *peer, ack);
                 timeout(WAIT_LIMIT, own_sync).await.map_err(|_| CallError::OwnDisk)?;
                 Ok(Ok(last.map(Into::into)))
             }
             _ => Err(CallError::Unfitting),
+        }
+    }
+
+    /// A process that has ended can do nothing more until it has asked every voter, so nothing is
+    /// lost by voting it out at once.
+    fn note_failure(&self, error: &CallError) {
+        if let CallError::Net(NetError::Unreachable(_)) = error
+            && self.replica.state.lock().followers[self.peer].note_gone()
+        {
+            self.replica.wake();
+            self.replica.review.notify_one();
         }
     }
 

@@ -12,8 +12,8 @@ use openraft::type_config::alias::{
 };
 use openraft::{LogState, RaftLogReader, RaftSnapshotBuilder};
 
-use super::{SnapshotData, Types, members, snapshot};
-use crate::entry::{Entry, Position, count_through};
+use super::{SnapshotData, Types, snapshot, stored};
+use crate::entry::{Mark, count_through};
 use crate::orders::Order;
 use crate::replica::{Commits, Replica};
 
@@ -25,14 +25,13 @@ pub struct Entries(pub Arc<Replica>);
 
 /// Only replication reads content, through `limited_get_log_entries`. The other readers look for
 /// terms and memberships, or feed [`Commits`], and would load any amount into memory. So they get
-/// positions alone.
+/// no commands.
 impl RaftLogReader<Types> for Entries {
     async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<EntryOf<Types>>>
     where
         R: RangeBounds<u64> + Clone + Debug + Send,
     {
-        let positions = self.0.wal.positions(indexes(range)).into_iter();
-        Ok(positions.map(|position| Entry { position, content: None }.into()).collect())
+        Ok(self.0.wal.outlines(indexes(range)).into_iter().map(Into::into).collect())
     }
 
     async fn limited_get_log_entries(
@@ -102,8 +101,14 @@ impl RaftLogStorage<Types> for Entries {
 }
 
 impl Commits {
-    pub fn new(replica: Arc<Replica>, last: Option<Position>) -> Self {
-        Self { trimming: replica.wal.progress().trimmed, replica, last }
+    pub fn new(replica: Arc<Replica>, applied: Mark) -> Self {
+        let membership = applied.membership.unwrap_or_else(|| replica.wal.founding());
+        Self {
+            trimming: replica.wal.progress().trimmed,
+            replica,
+            last: applied.position,
+            membership,
+        }
     }
 }
 
@@ -114,7 +119,7 @@ impl RaftStateMachine<Types> for Commits {
     async fn applied_state(
         &mut self,
     ) -> io::Result<(Option<LogIdOf<Types>>, StoredMembershipOf<Types>)> {
-        Ok((self.last.map(Into::into), members(&self.replica)))
+        Ok((self.last.map(Into::into), stored(&self.membership)))
     }
 
     async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
@@ -143,9 +148,10 @@ impl RaftStateMachine<Types> for Commits {
         data: SnapshotData,
     ) -> io::Result<()> {
         let (mark, staged) = data.ok_or_else(|| io::Error::other("nothing was fetched"))?;
-        let installed = self.replica.order(|done| Order::Install(mark, staged, done)).await;
+        let installed = self.replica.order(|done| Order::Install(mark.clone(), staged, done)).await;
         installed.ok_or_else(|| io::Error::other("the log has stopped"))?;
         (self.last, self.trimming) = (mark.position, mark.position);
+        self.replica.wal.install(&mark);
         self.replica.commit(count_through(self.last));
         Ok(())
     }
@@ -153,7 +159,7 @@ impl RaftStateMachine<Types> for Commits {
     async fn get_current_snapshot(
         &mut self,
     ) -> io::Result<Option<SnapshotOf<Types, SnapshotData>>> {
-        Ok(self.trimming.map(|position| snapshot(&self.replica, Some(position), None)))
+        Ok(self.trimming.map(|position| snapshot(Some(position), None)))
     }
 }
 
@@ -161,7 +167,7 @@ impl RaftSnapshotBuilder<Types> for Commits {
     type SnapshotData = SnapshotData;
 
     async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, SnapshotData>> {
-        Ok(snapshot(&self.replica, self.trimming, None))
+        Ok(snapshot(self.trimming, None))
     }
 }
 

@@ -13,15 +13,16 @@ use crate::history::{History, Lineage};
 use crate::replica::Replica;
 use crate::strangers::{Difference, Sender, Strangers};
 use crate::timing::SHORT_CALL;
-use crate::wire::{Answer, Letter, Request};
+use crate::wire::{Answer, Letter, PIECE_BYTES, Request};
 
-const ANSWER_BYTES_MAX: usize = 4 << 10;
-const MANIFEST_BYTES_MAX: usize = 1 << 30;
+const ANSWER_BYTES_MAX: usize = 64 << 10;
 
 #[derive(Debug, thiserror::Error)]
 pub enum CallError {
     #[error(transparent)]
     Net(#[from] NetError),
+    #[error("this replica has no address for the peer")]
+    Unknown,
     #[error("no answer in time")]
     Silent,
     #[error("the peer is starting, has disk trouble, or does not lead")]
@@ -51,6 +52,7 @@ impl Replica {
             loss_term,
             watermarks,
             body,
+            extensions: <_>::default(),
         }
     }
 
@@ -157,10 +159,17 @@ impl Replica {
         peer: usize,
         request: Request,
     ) -> Result<(Mark, Bytes), CallError> {
-        let (answer, mut rest) = self.begin(peer, Lane::Copy, request, MANIFEST_BYTES_MAX).await?;
-        match (answer, rest.next().await?, rest.next().await?) {
-            (Answer::Manifest(mark), Some(manifest), None) => Ok((mark, manifest)),
-            _ => Err(CallError::Unfitting),
+        let (answer, mut rest) = self.begin(peer, Lane::Copy, request, PIECE_BYTES).await?;
+        let (Answer::Manifest(mark), mut manifest) = (answer, Vec::new()) else {
+            return Err(CallError::Unfitting);
+        };
+        loop {
+            let piece = rest.next().await?.ok_or(CallError::Unfitting)?;
+            if piece.is_empty() {
+                let _ = rest.next().await;
+                return Ok((mark, manifest.into()));
+            }
+            manifest.extend_from_slice(&piece);
         }
     }
 
@@ -179,7 +188,7 @@ impl Replica {
         let nonce = self.state.lock().gate.nonce();
         let call = Call {
             server: self.config.server,
-            address: self.config.addresses[peer].clone(),
+            address: self.address(peer).ok_or(CallError::Unknown)?,
             lane,
             route: Route::Log,
             body: self.letter(peer, nonce, request).to_request(self.config.number),

@@ -2,6 +2,7 @@
 
 mod calls;
 mod follower;
+mod members;
 mod raft_types;
 mod rest;
 mod state;
@@ -20,11 +21,13 @@ pub use self::calls::CallError;
 pub use self::follower::Follower;
 pub use self::raft_types::{Commits, Raft, Types};
 pub use self::state::State;
+use crate::contacts::Contacts;
 use crate::delays::Delays;
 use crate::echoes::Echoes;
 use crate::entry::{Ballot, Mark, count_through};
 use crate::gate::Gate;
 use crate::loss::Losses;
+use crate::membership::REPLICAS_MAX;
 use crate::next_round::NextRound;
 use crate::orders::Order;
 use crate::strangers::Strangers;
@@ -35,7 +38,7 @@ use crate::{Config, timing};
 /// The pause before a leader that refused is asked again.
 const RETRY: Duration = Duration::from_millis(5);
 
-/// `state` is locked before `time` or `strangers`, and those before anything in `wal`.
+/// `state` is locked before `time`, `contacts` or `strangers`, and those before anything in `wal`.
 pub struct Replica {
     pub host: Host,
     pub config: Config,
@@ -63,15 +66,18 @@ pub struct Replica {
     /// Held while Raft installs a peer's state, which a restart of Raft must not interrupt.
     pub installing: tokio::sync::Mutex<()>,
     /// Held while a peer is asked for a trial vote.
-    pub trials: [tokio::sync::Mutex<()>; 3],
+    pub trials: [tokio::sync::Mutex<()>; REPLICAS_MAX],
     /// A peer that asks where this replica stands is up, so it is worth asking back at once.
-    pub peer_started: [Notify; 3],
+    pub peer_started: [Notify; REPLICAS_MAX],
     /// Tells the election timer that its plans are out of date.
     pub reconsider: Notify,
+    /// Tells a leader to look whether the membership should change.
+    pub review: Notify,
     /// Starts the round-trip probe.
     pub call_was_slow: Notify,
     /// A peer that is up has been heard by then, so a stranger among them has shown.
     peers_heard_at: Instant,
+    contacts: Mutex<Contacts>,
     service: watch::Sender<Service>,
     orders: mpsc::UnboundedSender<Order>,
 }
@@ -102,12 +108,12 @@ impl Replica {
         host: Host,
         config: Config,
         wal: Arc<Wal>,
-        mark: Mark,
+        mark: &Mark,
         time: Option<SavedTime>,
         orders: mpsc::UnboundedSender<Order>,
     ) -> Self {
         let state = State {
-            gate: Gate::new(0, config.peers()),
+            gate: Gate::default(),
             raft: None,
             backlog_end: None,
             ballot: Ballot::spent(wal.ballot().term),
@@ -130,7 +136,11 @@ impl Replica {
             complaints: Default::default(),
             followers: Default::default(),
             leader_holds: None,
-            starts: [0; 3],
+            starts: [0; REPLICAS_MAX],
+            plan: None,
+            hurried_until: None,
+            late: <_>::default(),
+            lost: <_>::default(),
             trims: VecDeque::new(),
             trim_through: None,
             elections: 0,
@@ -139,14 +149,17 @@ impl Replica {
             doubt: None,
             settled: <_>::default(),
         };
+        let is_alone = wal.is_sole_voter();
         Self {
-            time: Mutex::new(AgreedTime::new(config.is_alone(), mark.time, time)),
+            contacts: Mutex::new(Contacts::new(&config.members)),
+            review: Notify::new(),
+            time: Mutex::new(AgreedTime::new(is_alone, mark.time, time)),
             losses: Losses::new(mark.loss_term),
             strangers: Mutex::default(),
             next_round: NextRound::default(),
             echoes: Echoes::default(),
             failure: watch::Sender::new(None),
-            is_called: watch::Sender::new(config.is_alone()),
+            is_called: watch::Sender::new(false),
             host,
             config,
             wal,
@@ -197,6 +210,7 @@ impl Replica {
     }
 
     pub fn commit(&self, count: u64) {
+        self.wal.note_committed(count);
         self.committed
             .send_if_modified(|known| std::mem::replace(known, count.max(*known)) < count);
     }
@@ -218,7 +232,7 @@ impl Replica {
             state.leader_gone_at.take_if(|_| ballot.elected);
             (state.is_saving_ballot, state.is_handing_over) = (false, false);
             state.ballot_sync_time = began.elapsed().min(timing::DISK_STALL / 4);
-            (state.followers, state.complaints) = Default::default();
+            (state.followers, state.complaints, state.plan) = Default::default();
             state.elections += u64::from(ballot.elected);
             // It has only heard of that term, and would make the better leader.
             if state.outrun != Some(ballot) {
@@ -240,7 +254,7 @@ impl Replica {
         let state = &mut *self.state.lock();
         let result = change(state);
         let now = Instant::now();
-        if self.config.is_alone() && self.wal.trouble().is_none() {
+        if self.is_sole_voter() && self.wal.trouble().is_none() {
             (state.contact_at, state.served_at) = (Some(now), now);
         }
         let route = state.ballot.leader().map(|leader| Route { leader, term: state.ballot.term });

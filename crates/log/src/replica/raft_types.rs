@@ -6,11 +6,12 @@ use openraft::EmptyNode;
 use openraft::impls::leader_id_std::LeaderId;
 
 use super::Replica;
-use crate::entry::{Position, Stamped};
+use crate::entry::{Content, Position, Stamped};
+use crate::membership::Placed;
 
 openraft::declare_raft_types!(
     // One vote and one leader in a term, which the start rule assumes.
-    pub Types: D = Stamped, R = (), Node = EmptyNode, LeaderId = LeaderId<u64, u64>
+    pub Types: D = Stamped, Payload = Content, R = (), Node = EmptyNode, LeaderId = LeaderId<u64, u64>
 );
 
 pub type Raft = openraft::Raft<Types, Commits>;
@@ -21,6 +22,8 @@ pub type Raft = openraft::Raft<Types, Commits>;
 pub struct Commits {
     pub replica: Arc<Replica>,
     pub last: Option<Position>,
+    /// That of the checkpoint from which Raft started.
+    pub membership: Placed,
     /// What openraft takes for its snapshot: the entries up to here are trimmed or about to be.
     pub trimming: Option<Position>,
 }

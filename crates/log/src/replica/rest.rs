@@ -22,7 +22,25 @@ impl Replica {
         }
     }
 
-    /// This replica and one other were in touch `at` that time, one of them as leader.
+    /// This leader's `peer` has answered a request that was sent `at` that time.
+    pub fn note_answer(&self, peer: usize, at: Instant, is_resting: bool) {
+        let (voters, mut state) = (&self.membership().voters, self.state.lock());
+        let is_back =
+            state.followers[peer].gone_at.is_some() || state.followers[peer].ack.is_none();
+        state.followers[peer].answered(at);
+        if is_back && !voters.contains(&peer) {
+            self.review.notify_one();
+        }
+        let quorum_at = state.quorum_answered_at(self.config.replica, voters.iter().copied());
+        // The others' answers to this round are yet to come, if theirs are from before a rest.
+        let is_recent =
+            |quorum_at: &Instant| *quorum_at + state.delays.stretch(CAMPAIGN_AFTER) >= at;
+        let contact_at = quorum_at.filter(is_recent).filter(|_| voters.contains(&peer));
+        drop(state);
+        contact_at.inspect(|quorum_at| self.touch(at.min(*quorum_at), is_resting));
+    }
+
+    /// This replica heard its leader `at` that time, or as a leader was answered by a majority.
     pub fn touch(&self, at: Instant, is_resting: bool) {
         self.update(|state| {
             // A leader that still rests has not received what this replica's callers asked of it.
@@ -50,8 +68,8 @@ impl Replica {
             is_heard && follower.matched == held
         };
         *self.leads.borrow()
-            && self.config.succession().next() == Some(self.config.replica)
+            && self.succession().first() == Some(&self.config.replica)
             && state.wanted_at.elapsed() >= REST
-            && self.config.peers().all(is_level)
+            && self.peers().into_iter().all(is_level)
     }
 }

@@ -9,6 +9,7 @@ use super::{Follower, Raft};
 use crate::delays::Delays;
 use crate::entry::{Ballot, Position};
 use crate::gate::{Gate, Stage};
+use crate::membership::{Plan, REPLICAS_MAX};
 use crate::timing;
 use crate::verdict::Doubt;
 
@@ -45,11 +46,15 @@ pub struct State {
     pub refilling: bool,
     pub stopped: bool,
     pub complaints: Complaints,
-    pub followers: [Follower; 3],
+    pub followers: [Follower; REPLICAS_MAX],
+    /// In a leader: the plan that it was last given.
+    pub plan: Option<Plan>,
+    /// In a leader: a replica is about to stop, so a silent one is voted out sooner.
+    pub hurried_until: Option<Instant>,
     /// A term, and how many entries its leader has said that it holds.
     pub leader_holds: Option<(u64, u64)>,
     /// How often each peer has asked where this replica stands, as it does when it starts.
-    pub starts: [u64; 3],
+    pub starts: [u64; REPLICAS_MAX],
     /// Saved checkpoints, and when the entries that they cover must go.
     pub trims: VecDeque<(Instant, Position)>,
     /// The last of those that fell due.
@@ -61,6 +66,10 @@ pub struct State {
     pub doubt: Option<(Doubt, Vec<usize>)>,
     /// What the operator has said yes to. It counts until this replica has caught up.
     pub settled: BTreeSet<Doubt>,
+    /// The replicas that a start has waited for in vain, although it did not need them.
+    pub late: BTreeSet<usize>,
+    /// The replicas that the operator has given up. That counts until there is a leader.
+    pub lost: BTreeSet<usize>,
 }
 
 /// What is known against the leader of the present term: see `fitness`.
@@ -82,6 +91,21 @@ impl State {
     /// Nothing has been wanted of the log for longer than a call can take.
     pub fn is_idle(&self) -> bool {
         self.wanted_at.elapsed() >= timing::REST + timing::ROUND_TRIP_MAX
+    }
+
+    /// When a majority of `voters` had last been asked something by their `leader`, and answered.
+    pub fn quorum_answered_at(
+        &self,
+        leader: usize,
+        voters: impl Iterator<Item = usize>,
+    ) -> Option<Instant> {
+        let at = |voter: usize| match voter == leader {
+            true => Some(Instant::now()),
+            false => self.followers[voter].answered_at,
+        };
+        let mut times = Vec::from_iter(voters.map(at));
+        times.sort_unstable();
+        *times.get(times.len().checked_sub(1)? / 2)?
     }
 
     pub fn has_resigned(&self) -> bool {

@@ -2,6 +2,7 @@ use super::Refusal::{Apart, Damaged, Refilling};
 use super::Verdict::*;
 use super::*;
 use crate::entry::Position;
+use crate::membership::Membership;
 
 const OURS: History = History { root: 1, branch: 1 };
 const LAST: Option<Position> = Some(Position { term: 2, index: 9 });
@@ -29,8 +30,10 @@ fn disk(letter: char) -> Standing {
 /// The verdict of the first of `disks`.
 fn judged(disks: impl Iterator<Item = Standing>, is_damaged: bool, settled: &[Doubt]) -> Verdict {
     let mut peers = BTreeMap::from_iter(disks.enumerate());
+    let membership = Membership::founding(peers.keys().copied().collect()).into();
+    let memberships = &[Placed { position: LAST, membership }];
     let (own, settled) = (peers.remove(&0).unwrap(), &settled.iter().copied().collect());
-    judge(Evidence { own, is_damaged, replica: 0, peers, settled })
+    judge(Evidence { own, is_damaged, replica: 0, peers, memberships, settled })
 }
 
 fn verdict(disks: &str, settled: &[Doubt]) -> Verdict {
@@ -46,6 +49,10 @@ fn no_word_changes_what_the_disks_decide() {
         ("OO-", Serve),
         ("OCO", Serve),
         ("O", Serve),
+        ("O-", Serve),
+        ("OOOC-", Serve),
+        ("EO", Refill),
+        ("EEOOO", Refill),
         ("COO", Refill),
         ("EOO", Refill),
         ("-OO", Prepare(Step::Join(OURS))),
@@ -74,6 +81,9 @@ fn each_doubt_takes_its_own_word() {
         ("-", new, vec![0], Prepare(Step::Name)),
         ("O--", loss, vec![1, 2], Hold(vec![1, 2])),
         ("ERE", loss, vec![0, 2], Hold(vec![0, 2])),
+        ("OO--", loss, vec![2, 3], Hold(vec![2, 3])),
+        ("OO---", loss, vec![2, 3, 4], Hold(vec![2, 3, 4])),
+        ("CC", copies, vec![0, 1], Prepare(Step::Name)),
         ("CCC", copies, vec![0, 1, 2], Prepare(Step::Name)),
         ("OC-", copies, vec![1, 2], Prepare(Step::Name)),
     ] {

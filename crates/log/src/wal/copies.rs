@@ -15,10 +15,6 @@ impl Files {
             .partition(|found| index.tally.is_none_or(|named| named.is_same(found.id)));
         self.tally = own.first().copied();
         self.copy_sign = match index.original {
-            // It has no fellow's word, so it goes on as a copy does beside two empty disks.
-            _ if index.owner.replicas < self.owner.replicas => {
-                Some("the server had one replica, and is growing")
-            }
             Original::Is { index, last_segment } => {
                 let found = self.segments.last().map(|last| last.file.id()).transpose()?;
                 let mut ids = [(index, file.id()?)].into_iter().chain(last_segment.zip(found));

@@ -12,6 +12,7 @@ use super::tally::{self, Tally};
 use crate::Config;
 use crate::entry::{Ballot, Position, count_through};
 use crate::history::Lineage;
+use crate::membership::planned_voters;
 use crate::time::SavedTime;
 use crate::watermarks::Watermarks;
 
@@ -24,6 +25,10 @@ pub struct Files {
     pub directory: PathBuf,
     pub owner: Owner,
     pub replica: u8,
+    /// It has no fellow, by its config and by its membership.
+    pub is_alone: bool,
+    /// See [`Index::committed`].
+    pub committed: Option<Position>,
     pub stamp: Option<u8>,
     pub lineage: Lineage,
     /// They are not the files that the last replica to catch up in them wrote.
@@ -62,14 +67,16 @@ pub enum IndexState {
 
 impl Files {
     pub fn new(host: &Host, config: &Config) -> Self {
-        let log = Some((config.server, config.number));
+        let (log, is_alone) = (Some((config.server, config.number)), config.members.len() == 1);
         Self {
             disk: host.disk.clone(),
             random: host.random.clone(),
             directory: config.directory.clone(),
-            owner: Owner { log, replicas: config.addresses.len() as u8 },
+            owner: Owner { log, founders: planned_voters(&config.members) },
+            is_alone,
+            committed: None,
             replica: config.replica as u8,
-            stamp: config.is_alone().then_some(0),
+            stamp: is_alone.then_some(config.replica as u8),
             lineage: Lineage::default(),
             is_copy: false,
             copy_sign: None,
@@ -135,7 +142,7 @@ impl Files {
             match record {
                 Record::Ballot(ballot) => self.ballot = *ballot,
                 Record::Watermarks(watermarks) => self.watermarks = *watermarks,
-                Record::Entry(_) | Record::Truncate(_) => {}
+                Record::Entry(_) | Record::Truncate(_) | Record::ThreeWatermarks(_) => {}
             }
         }
         Ok(places)
@@ -246,13 +253,13 @@ impl Files {
         let draft = format!("{INDEX_NAME}.new");
         let file = self.create(&draft)?;
         // Another tally is the sign of a copy, and must stay for as long as the files are one.
-        if self.owner.replicas > 1 && !self.is_copy {
+        if !self.is_alone && !self.is_copy {
             self.tally = Some(Tally::keep_one(&*self.disk, &self.directory, self.tally)?);
         }
         let last_segment = segments.last().map(|last| last.file.id()).transpose()?;
         let original = Original::Is { index: file.id()?, last_segment };
         let index = Index {
-            owner: self.owner,
+            owner: self.owner.clone(),
             ballot: self.ballot,
             trimmed,
             segments: segments.iter().map(|segment| (segment.number, segment.size)).collect(),
@@ -263,6 +270,8 @@ impl Files {
             tally: self.tally.map(|tally| tally.id),
             generation: self.generation,
             watermarks: self.watermarks,
+            committed: self.committed,
+            extensions: <_>::default(),
         };
         file.append(&format::index_file(&index))?;
         file.sync()?;

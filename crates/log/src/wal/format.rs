@@ -17,16 +17,21 @@
 //!
 //! Each segment repeats the name of the history, so that it outlasts a damaged index.
 
+pub mod older;
+
+use std::collections::BTreeSet;
+
 use guildhall_host::{FileId, ServerKey};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::entry::{Ballot, Entry, Position};
 use crate::history::{History, Lineage};
+use crate::membership::Extensions;
 use crate::time::SavedTime;
-use crate::watermarks::Watermarks;
+use crate::watermarks::{Watermark, Watermarks};
 
-pub const VERSION: u32 = 3;
+pub const VERSION: u32 = 4;
 pub const HEADER_BYTES: usize = 16;
 /// Enough of a segment for [`read_segment_start`].
 pub const SEGMENT_START_BYTES_MAX: usize = 64;
@@ -44,6 +49,8 @@ pub enum Record {
     Entry(Entry),
     /// The entries from this index on are void.
     Truncate(u64),
+    /// As format 3 wrote them.
+    ThreeWatermarks([Watermark; 3]),
     Watermarks(Watermarks),
 }
 
@@ -67,6 +74,9 @@ pub struct Index {
     pub generation: u32,
     /// A segment may hold higher ones.
     pub watermarks: Watermarks,
+    /// The newest entry with a membership that is known to be committed.
+    pub committed: Option<Position>,
+    pub extensions: Extensions,
 }
 
 /// How to tell the files that a replica wrote from a copy of them, which may be old.
@@ -88,15 +98,16 @@ pub struct SegmentStart {
     pub history: Option<History>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Owner {
     /// The server and the log's number. A seeded log has neither until a replica writes to it.
     pub log: Option<(ServerKey, u8)>,
-    pub replicas: u8,
+    /// The voters until an entry names others.
+    pub founders: BTreeSet<usize>,
 }
 
 impl Owner {
-    pub fn admits(self, opener: Self) -> bool {
+    pub fn admits(&self, opener: &Self) -> bool {
         self.log.is_none() || self.log == opener.log
     }
 }
@@ -122,7 +133,10 @@ pub fn index_file(index: &Index) -> Vec<u8> {
 }
 
 pub fn read_index(file: &[u8]) -> Option<Index> {
-    let mut index: Index = version(file).and_then(|_| read_frame(&file[HEADER_BYTES..], 0))?.body;
+    let mut index: Index = match (version(file)?, &file[HEADER_BYTES..]) {
+        (3, rest) => older::read_index_of_format_3(rest)?,
+        (_, rest) => read_frame(rest, 0)?.body,
+    };
     if file.ends_with(REPLACED) {
         index.original = Original::Elsewhere;
     }

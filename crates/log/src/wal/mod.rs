@@ -7,6 +7,7 @@
 mod copies;
 mod files;
 pub(crate) mod format;
+mod members;
 mod recover;
 mod salvage;
 mod seed;
@@ -41,6 +42,7 @@ pub use self::unopened::{inspect, set_aside};
 use self::write_times::WriteTimes;
 use crate::entry::{Ballot, Entry, Mark, Position, count_through};
 use crate::history::{History, Lineage, Offer};
+use crate::membership::{Memberships, Placed};
 use crate::time::SavedTime;
 use crate::timing::DISK_STALL;
 use crate::watermarks::{Watermark, Watermarks};
@@ -50,6 +52,8 @@ pub struct Wal {
     threads: Arc<dyn Threads>,
     state: Mutex<State>,
     progress: watch::Sender<Progress>,
+    memberships: watch::Sender<Memberships>,
+    replica: usize,
     work: Notify,
     /// What showed at the start that the files are a copy.
     pub copy_sign: Option<&'static str>,
@@ -94,6 +98,7 @@ struct State {
     lineage: Lineage,
     is_kept_out: bool,
     replica: usize,
+    founding: Placed,
     generation: u32,
     watermarks: Watermarks,
 }
@@ -106,6 +111,8 @@ enum Change {
     Trim,
     Pin,
     Time(SavedTime),
+    /// One that is committed, or the founding one.
+    Membership(Placed),
     Lineage {
         lineage: Lineage,
         is_copy: bool,
@@ -129,12 +136,13 @@ impl Wal {
     pub async fn open(
         host: &Host,
         config: &Config,
-        checkpoint: Mark,
+        checkpoint: &Mark,
         checkpoint_history: Option<History>,
     ) -> Result<Opened, OpenError> {
-        let files = Files::new(host, config);
+        let (files, mark) = (Files::new(host, config), checkpoint.clone());
         let Recovered { files, slots, damage } =
-            host.threads.blocking(move || recover(files, checkpoint, checkpoint_history)).await?;
+            host.threads.blocking(move || recover(files, &mark, checkpoint_history)).await?;
+        let memberships = watch::Sender::new(files.memberships(checkpoint, &slots));
         let time = files.time.clone();
         let state = State {
             queue: (slots.trimmed > files.trimmed).then_some(Change::Trim).into_iter().collect(),
@@ -153,6 +161,7 @@ impl Wal {
             lineage: files.lineage.clone(),
             is_kept_out: false,
             replica: config.replica,
+            founding: Placed::founding(files.owner.founders.clone()),
             generation: files.generation,
             watermarks: files.watermarks,
         };
@@ -160,11 +169,13 @@ impl Wal {
             threads: host.threads.clone(),
             state: Mutex::new(state),
             progress: watch::Sender::default(),
+            memberships,
+            replica: config.replica,
             work: Notify::new(),
             copy_sign: files.copy_sign,
         });
         wal.change(|_| ());
-        let writer = writer::run(wal.clone(), files, config.is_alone());
+        let writer = writer::run(wal.clone(), files);
         let writer = Task(host.threads.spawn_log(Box::pin(writer)));
         Ok(Opened { wal, writer, time })
     }
@@ -228,6 +239,9 @@ impl Wal {
     pub fn append(&self, entries: Vec<Entry>, when_synced: impl FnOnce() + Send + 'static) {
         self.change(|state| {
             for entry in entries {
+                if let Some(placed) = entry.membership() {
+                    self.memberships.send_modify(|it| it.push(placed));
+                }
                 state.slots.push(entry.clone(), state.next_ticket);
                 state.record(Record::Entry(entry));
             }
@@ -247,6 +261,7 @@ impl Wal {
     pub fn truncate(&self, from_index: u64) {
         self.change(|state| {
             state.slots.truncate(from_index);
+            self.change_memberships(|it| it.truncate(from_index));
             state.record(Record::Truncate(from_index));
         });
     }
@@ -265,9 +280,11 @@ impl Wal {
     }
 
     /// Drops all entries, to continue from a saved checkpoint. Damaged files are set aside.
-    pub fn reset(&self, checkpoint: Option<Position>) {
+    pub fn reset(&self, checkpoint: &Mark) {
         self.change(|state| {
-            (state.slots, state.unread) = (Slots::new(checkpoint), Vec::new());
+            let membership = checkpoint.membership.as_ref().unwrap_or(&state.founding);
+            self.memberships.send_replace(Memberships::new(membership.clone()));
+            (state.slots, state.unread) = (Slots::new(checkpoint.position), Vec::new());
             if state.damage.take().is_some() {
                 state.is_own = false;
                 state.queue.push_back(Change::SetAside);
@@ -397,8 +414,9 @@ impl Wal {
         }
     }
 
-    pub fn positions(&self, indexes: Range<u64>) -> Vec<Position> {
-        self.state.lock().slots.range(indexes).map(|slot| slot.position).collect()
+    /// The entries, with blanks in place of their commands.
+    pub fn outlines(&self, indexes: Range<u64>) -> Vec<Entry> {
+        self.state.lock().slots.range(indexes).map(Slot::outline).collect()
     }
 
     /// The first of `indexes`, and more until they weigh `weight_max`. Nothing if it was trimmed.
@@ -451,7 +469,8 @@ impl Wal {
         let Progress { trimmed, last, .. } = self.progress();
         for index in (count_through(trimmed)..count_through(last)).rev() {
             let entry = self.read(index..index + 1, 1).await.ok()?.pop()?;
-            if let Some(command) = entry.content.and_then(|it| it.batch.commands.last().cloned()) {
+            if let Some(command) = entry.stamped().and_then(|it| it.batch.commands.last().cloned())
+            {
                 return Some(command);
             }
         }

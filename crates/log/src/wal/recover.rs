@@ -15,6 +15,7 @@ use super::slots::{Slot, Slots};
 use crate::OpenError;
 use crate::entry::{Ballot, Mark, count_through};
 use crate::history::History;
+use crate::membership::{Memberships, Placed};
 
 pub struct Recovered {
     pub files: Files,
@@ -27,11 +28,14 @@ pub struct Recovered {
 /// a damaged log opens with no entries, and waits for them.
 pub fn recover(
     mut files: Files,
-    mark: Mark,
+    mark: &Mark,
     checkpoint_history: Option<History>,
 ) -> Result<Recovered, OpenError> {
-    let (is_alone, checkpoint) = (files.owner.replicas == 1, mark.position);
-    let found = files.read_all().and_then(|slots| match slots.meets(checkpoint) {
+    let (checkpoint, read) = (mark.position, files.read_all());
+    let known = files.memberships(mark, read.as_ref().unwrap_or(&Slots::new(None)));
+    files.is_alone &= known.newest().membership.members.len() == 1;
+    let is_alone = files.is_alone;
+    let found = read.and_then(|slots| match slots.meets(checkpoint) {
         true => Ok(slots),
         // A peer's state was saved, and the entries that it replaces had not gone yet.
         false if !is_alone && files.has_index() && checkpoint > slots.trimmed => {
@@ -68,6 +72,18 @@ pub fn recover(
 }
 
 impl Files {
+    /// Those of a log that has these `slots` after the checkpoint of `mark`.
+    pub fn memberships(&self, mark: &Mark, slots: &Slots) -> Memberships {
+        let founding = || Placed::founding(self.owner.founders.clone());
+        let mut memberships = Memberships::new(mark.membership.clone().unwrap_or_else(founding));
+        let later = slots.range(count_through(mark.position)..u64::MAX);
+        later.filter_map(|slot| slot.outline().membership()).for_each(|it| memberships.push(it));
+        if memberships.newest().position == self.committed {
+            memberships.commit(count_through(self.committed));
+        }
+        memberships
+    }
+
     /// Reads the start of each segment, and the index unless the log is empty.
     pub fn read_heads(&mut self) -> Result<Option<Index>, OpenError> {
         let names = match self.disk.list(&self.directory) {
@@ -132,21 +148,17 @@ impl Files {
         Ok(slots)
     }
 
-    pub fn check_owner(&self, found: Owner) -> Result<(), OpenError> {
-        let (directory, first, now) = (self.directory.clone(), found.replicas, self.owner.replicas);
-        match found.admits(self.owner) {
-            false => Err(OpenError::Foreign { directory }),
-            true if (first, self.replica) == (1, 0) => Ok(()),
-            true if first != now => Err(OpenError::Resized { directory, first, now }),
-            true => Ok(()),
-        }
+    pub fn check_owner(&self, found: &Owner) -> Result<(), OpenError> {
+        let foreign = || OpenError::Foreign { directory: self.directory.clone() };
+        found.admits(&self.owner).then_some(()).ok_or_else(foreign)
     }
 
     fn read_index(&mut self) -> Result<Index, OpenError> {
         let (_, bytes) = self.read_file(INDEX_NAME, usize::MAX)?;
         let index = format::read_index(&bytes)
             .ok_or_else(|| self.damaged(format!("{INDEX_NAME} fails its checksum")))?;
-        self.check_owner(index.owner)?;
+        self.check_owner(&index.owner)?;
+        (self.owner.founders, self.committed) = (index.owner.founders.clone(), index.committed);
         if index.is_older() {
             return Err(OpenError::Older { directory: self.directory.clone() });
         }
@@ -176,10 +188,11 @@ impl Files {
             match record {
                 Record::Ballot(ballot) => self.ballot = ballot,
                 Record::Truncate(index) => drop(entries.split_off(&index)),
+                Record::ThreeWatermarks(three) => self.watermarks.merge(three.to_vec().into()),
                 Record::Watermarks(watermarks) => self.watermarks.merge(watermarks),
                 Record::Entry(entry) => {
                     // A log may stop before its first save.
-                    if let Some(content) = &entry.content {
+                    if let Some(content) = entry.stamped() {
                         self.time.get_or_insert_default().reach(content.time);
                     }
                     entries.insert(entry.position.index, Slot::on_disk(&entry, place));

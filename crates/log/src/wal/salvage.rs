@@ -23,7 +23,7 @@ pub struct Salvaged {
 }
 
 /// If the log is damaged, keeps the entries from the checkpoint of `mark` up to the damage. They are then
-/// no replica's own, so the next start finds a loss, unless both peers are whole after all. If the
+/// no replica's own, so the next start finds a loss, unless enough peers are whole after all. If the
 /// checkpoint `will_change`, the log takes a new name, which keeps it apart from such peers. Blocks.
 pub fn salvage(
     host: &Host,
@@ -32,7 +32,7 @@ pub fn salvage(
     will_change: bool,
 ) -> Result<Option<Salvaged>, OpenError> {
     let (mark, history) = config.read_mark(mark)?;
-    let damage = match recover(Files::new(host, config), mark, history).map(|it| it.damage) {
+    let damage = match recover(Files::new(host, config), &mark, history).map(|it| it.damage) {
         Ok(Some(damage)) | Err(OpenError::Damaged { damage, .. }) => Some(damage),
         Ok(None) if will_change => None,
         whole => return whole.map(|_| None),
@@ -57,7 +57,7 @@ pub fn salvage(
     {
         let entry = place.read(slot.position).map_err(failed)?;
         (last, time) =
-            (Some(slot.position), entry.content.iter().fold(time, |at, it| at.max(it.time)));
+            (Some(slot.position), entry.stamped().iter().fold(time, |at, it| at.max(it.time)));
         records.push(format::Record::Entry(entry));
     }
     files.lineage.history = files.lineage.history.or(history);
@@ -66,7 +66,7 @@ pub fn salvage(
         files.lineage = Lineage::of(files.lineage.successor(draws));
     }
     files.ballot = Ballot::spent(files.ballot.term.max(last.map_or(0, |last| last.term)));
-    files.stamp = config.is_alone().then_some(0);
+    files.stamp = files.is_alone.then_some(files.replica);
     files.replace_all(mark.position, &records).map_err(failed)?;
     Ok(damage.map(|damage| Salvaged { damage, time }))
 }

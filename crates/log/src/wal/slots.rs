@@ -2,9 +2,11 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
 
 use super::segment::Place;
-use crate::entry::{Entry, Position, count_through};
+use crate::entry::{Content, Entry, Position, count_through};
+use crate::membership::Membership;
 
 /// The newest entries stay in memory up to this weight. Unsynced ones always do.
 pub const CACHE_WEIGHT_MAX: u64 = 32 << 20;
@@ -15,6 +17,8 @@ pub struct Slot {
     pub weight: usize,
     pub cached: Option<Entry>,
     pub place: Option<Place>,
+    /// Stays in memory.
+    pub membership: Option<Arc<Membership>>,
     /// Tells this entry's write from that of a void one at the same position.
     ticket: u64,
 }
@@ -22,7 +26,14 @@ pub struct Slot {
 impl Slot {
     pub fn on_disk(entry: &Entry, place: Place) -> Self {
         let (position, weight) = (entry.position, entry.weight());
-        Self { position, weight, cached: None, place: Some(place), ticket: 0 }
+        let membership = entry.membership().map(|it| it.membership);
+        Self { position, weight, cached: None, place: Some(place), membership, ticket: 0 }
+    }
+
+    /// The entry, with a blank in place of any commands.
+    pub fn outline(&self) -> Entry {
+        let content = self.membership.clone().map_or(Content::Blank, Content::Membership);
+        Entry { position: self.position, content }
     }
 }
 
@@ -69,7 +80,8 @@ impl Slots {
         assert_eq!(entry.position.index, count_through(self.last()), "a log has no gaps");
         let (position, weight) = (entry.position, entry.weight());
         self.cache_weight += weight;
-        self.slots.push_back(Slot { position, weight, cached: Some(entry), place: None, ticket });
+        let (membership, cached) = (entry.membership().map(|it| it.membership), Some(entry));
+        self.slots.push_back(Slot { position, weight, cached, place: None, membership, ticket });
     }
 
     /// The write with this ticket is synced.

@@ -11,6 +11,7 @@ use super::files::Files;
 use super::format::Record;
 use super::{Change, Wal};
 use crate::entry::count_through;
+use crate::membership::Placed;
 
 const WRITE_WEIGHT_MAX: usize = 8 << 20;
 
@@ -19,8 +20,8 @@ struct Writer {
     files: Arc<Mutex<Files>>,
 }
 
-/// A log that is `alone` has no peer to tell it that its end is missing, so it pins when idle.
-pub async fn run(wal: Arc<Wal>, files: Files, alone: bool) {
+/// A log that is alone has no peer to tell it that its end is missing, so it pins when idle.
+pub async fn run(wal: Arc<Wal>, files: Files) {
     let writer = Writer { wal, files: Arc::new(Mutex::new(files)) };
     writer.persist(Files::settle).await;
     let mut wants_pin = false;
@@ -29,12 +30,23 @@ pub async fn run(wal: Arc<Wal>, files: Files, alone: bool) {
         match next {
             Some(Change::Record(record, ticket)) => {
                 writer.append(record, ticket).await;
-                wants_pin = alone;
+                wants_pin = writer.wal.is_sole_voter();
             }
             Some(Change::Then(callback)) => callback(),
             Some(Change::Roll) => writer.persist(Files::roll).await,
-            Some(Change::Trim) => writer.trim(alone).await,
+            Some(Change::Trim) => writer.trim().await,
             Some(Change::Pin) => writer.pin().await,
+            Some(Change::Membership(Placed { position, membership })) => {
+                {
+                    let mut files = writer.files.lock();
+                    files.committed = position;
+                    files.is_alone &= membership.members.len() == 1;
+                    if position.is_none() {
+                        files.owner.founders = membership.voters.clone();
+                    }
+                }
+                writer.pin().await;
+            }
             Some(Change::Time(time)) => {
                 writer.files.lock().time = Some(time);
                 writer.pin().await;
@@ -107,7 +119,7 @@ impl Writer {
         self.persist(Files::pin).await;
     }
 
-    async fn trim(&self, alone: bool) {
+    async fn trim(&self) {
         let (trimmed, kept) = {
             let slots = &self.wal.state.lock().slots;
             (slots.trimmed, slots.first_segment())
@@ -120,7 +132,9 @@ impl Writer {
         match moved {
             Ok(moved) => self.wal.change(|state| state.slots.moved(count_through(trimmed), moved)),
             // It has no peer to refill from, and no purged text. A later trim passes these entries.
-            Err(error) if alone => tracing::warn!(%error, "cannot trim all of the log"),
+            Err(error) if self.files.lock().is_alone => {
+                tracing::warn!(%error, "cannot trim all of the log")
+            }
             Err(error) => self.wal.note_unread(places, &error),
         }
         if !is_swept {

@@ -1,17 +1,18 @@
 //! Random faults under load. `SEEDS=100..5000` runs other seeds.
 
+use std::cell::Cell;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
-use guildhall_log::Phase;
+use guildhall_log::{Phase, REPLICAS_MAX};
 use guildhall_testhost::{Image, WriteFault, run};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, ms};
+use crate::members::arrange;
 
 struct Chaos {
     cluster: Arc<Cluster>,
-    backups: [Image; 3],
+    backups: [Image; REPLICAS_MAX],
     /// The replica whose disk was lost, until it has caught up. The promise covers one at a time.
     amnesiac: Option<usize>,
 }
@@ -24,10 +25,11 @@ impl Chaos {
             cluster.process(replica).is_some_and(|p| p.log.status().phase == Phase::Ready)
         };
         self.amnesiac = self.amnesiac.filter(|replica| !is_ready(*replica));
-        let replica = below(3) as usize;
-        let (node, other) =
-            (cluster.node(replica), cluster.node((replica + 1 + below(2) as usize) % 3));
-        match below(22) {
+        let count = cluster.replicas().len();
+        let replica = below(count as u64) as usize;
+        let other = cluster.node((replica + 1 + below(count as u64 - 1) as usize) % count);
+        let node = cluster.node(replica);
+        match below(if count > 3 { 26 } else { 22 }) {
             0 => cluster.kill(replica),
             1 | 2 => {
                 node.power_loss();
@@ -56,6 +58,13 @@ impl Chaos {
             17 if below(3) == 0 => {
                 cluster.replicas().for_each(|replica| cluster.node(replica).power_loss());
                 cluster.start_all().await;
+            }
+            22.. => {
+                let mut all = Vec::from_iter(cluster.replicas());
+                all.sort_by_cached_key(|_| below(1000));
+                let (voters, others) = all.split_at([3, 5][below(2) as usize]);
+                let learners = &others[below(others.len() as u64 + 1) as usize..];
+                let _ = timeout(ms(200), arrange(&cluster, replica, voters, learners)).await;
             }
             _ => self.mend().await,
         }
@@ -104,8 +113,14 @@ impl Chaos {
 
 /// What went wrong, and a fingerprint of the run.
 pub fn campaign(seed: u64) -> (Vec<String>, (usize, u32)) {
+    campaign_of(3, seed)
+}
+
+/// With more than three `replicas`, the operator changes the plan too.
+fn campaign_of(replicas: usize, seed: u64) -> (Vec<String>, (usize, u32)) {
     run(async {
-        let cluster = Cluster::new(seed, 3, seed as u8 % 3);
+        let cluster = Cluster::new(seed, replicas, seed as u8 % 3);
+        cluster.learners.lock().extend([3, 5][seed as usize % 2]..replicas);
         cluster.set_checkpoint_every([10, 100, 100_000][(seed / 3 % 3) as usize]);
         cluster.start_all().await;
         // The slow load lets the log rest between calls.
@@ -116,6 +131,13 @@ pub fn campaign(seed: u64) -> (Vec<String>, (usize, u32)) {
         }
         chaos.mend().await;
         drop(load);
+        // All become members again, so that each is checked.
+        for replica in chaos.cluster.replicas().cycle().take(if replicas > 3 { 600 } else { 0 }) {
+            if arrange(&chaos.cluster, replica, &[0, 1, 2, 3, 4], &[5]).await {
+                break;
+            }
+            sleep(ms(100)).await;
+        }
         let violations = chaos.cluster.violations().await;
         let lines = chaos.cluster.lines(0);
         (violations, (lines.len(), crc32fast::hash(&bcs::to_bytes(&lines).unwrap())))
@@ -124,20 +146,29 @@ pub fn campaign(seed: u64) -> (Vec<String>, (usize, u32)) {
 
 #[test]
 fn no_acknowledged_command_is_lost_and_no_read_is_stale() {
-    let seeds = std::env::var("SEEDS").unwrap_or("0..18".into());
+    sweep(3, "0..18");
+}
+
+#[test]
+fn nor_while_voters_are_added_removed_and_moved() {
+    sweep(6, "0..8");
+}
+
+fn sweep(replicas: usize, seeds: &str) {
+    let seeds = std::env::var("SEEDS").unwrap_or(seeds.into());
     let (first, end) = seeds.split_once("..").unwrap();
     // The log restarts a Raft that panicked, which would hide a broken assertion in it.
-    static PANICS: AtomicUsize = AtomicUsize::new(0);
-    let (thread, report) = (std::thread::current().id(), std::panic::take_hook());
+    thread_local!(static PANICS: Cell<usize> = const { Cell::new(0) });
+    let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
-        PANICS.fetch_add(usize::from(std::thread::current().id() == thread), Ordering::Relaxed);
+        PANICS.set(PANICS.get() + 1);
         report(panic);
     }));
     let (mut commands, seeds) = (0, first.parse::<u64>().unwrap()..end.parse().unwrap());
     for seed in seeds.clone() {
-        let (violations, (count, _)) = campaign(seed);
+        let (violations, (count, _)) = campaign_of(replicas, seed);
         assert!(violations.is_empty(), "seed {seed}: {}", violations.join("\n"));
-        assert_eq!(PANICS.load(Ordering::Relaxed), 0, "seed {seed}: a task panicked");
+        assert_eq!(PANICS.get(), 0, "seed {seed}: a task panicked");
         commands += count;
     }
     println!("{commands} commands");

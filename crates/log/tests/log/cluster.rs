@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use guildhall_host::{Handler, Incoming, Random, Response, Task};
-use guildhall_log::{Config, Doubt, Log, OpenError, Status, Unavailable};
+use guildhall_log::{
+    Config, Doubt, Duty, Log, OpenError, REPLICAS_MAX, Status, Unavailable, voters_at,
+};
 use guildhall_testhost::{Node, World};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -47,12 +49,14 @@ pub struct Cluster {
     /// How many logs each replica believes its server to have.
     /// Whether the operator says at each start that empty disks are meant.
     pub is_attended: Mutex<bool>,
-    pub logs: Mutex<[u8; 3]>,
+    pub logs: Mutex<[u8; REPLICAS_MAX]>,
     pub addresses: Mutex<Vec<Arc<str>>>,
+    pub learners: Mutex<BTreeSet<usize>>,
+    pub command_sets: Mutex<[u32; REPLICAS_MAX]>,
     pub checkpoint_every: Mutex<Option<usize>>,
     /// In place of each host's own, from its next start.
     pub random: Mutex<Option<Arc<dyn Random>>>,
-    processes: Mutex<[Option<Process>; 3]>,
+    processes: Mutex<[Option<Process>; REPLICAS_MAX]>,
     pub record: Mutex<Record>,
 }
 
@@ -84,8 +88,10 @@ impl Cluster {
             world,
             number,
             is_attended: Mutex::new(true),
-            logs: Mutex::new([3; 3]),
+            logs: Mutex::new([3; REPLICAS_MAX]),
             addresses: Mutex::new((0..replicas).map(|index| format!("r{index}").into()).collect()),
+            learners: Mutex::default(),
+            command_sets: Mutex::new([1; REPLICAS_MAX]),
             checkpoint_every: Mutex::default(),
             random: Mutex::default(),
             processes: Mutex::default(),
@@ -98,7 +104,17 @@ impl Cluster {
         let cluster = Self::new(seed, 3, 0);
         cluster.start_all().await;
         assert_eq!(cluster.leader().await, 0);
+        cluster.until_all_vote().await;
         cluster
+    }
+
+    /// Waits until each replica knows that all are voters, and what commands they have.
+    pub async fn until_all_vote(&self) {
+        let knows = |replica| {
+            let membership = self.log(replica).committed_membership();
+            membership.command_set() > 0 && self.replicas().eq(membership.voters.iter().copied())
+        };
+        until("all to vote", || self.replicas().all(knows)).await;
     }
 
     pub fn replicas(&self) -> std::ops::Range<usize> {
@@ -125,6 +141,17 @@ impl Cluster {
         self.process(replica).expect("the replica runs").window.lock().published.clone()
     }
 
+    pub fn config(&self, replica: usize) -> Config {
+        let mut members = voters_at(self.addresses.lock().iter().map(|it| &**it));
+        self.learners
+            .lock()
+            .iter()
+            .for_each(|it| members.get_mut(it).unwrap().duty = Duty::Learner);
+        let (logs, directory) = (self.logs.lock()[replica], "/log".into());
+        let command_set = self.command_sets.lock()[replica];
+        Config { number: self.number, logs, server: KEY, replica, members, command_set, directory }
+    }
+
     pub async fn try_start(&self, replica: usize) -> Result<(), OpenError> {
         self.kill(replica);
         let mut host = self.node(replica).start(Some(KEY));
@@ -132,16 +159,7 @@ impl Cluster {
         let ledger = Ledger::open(&host);
         let window = ledger.window.clone();
         window.lock().checkpoint_every = *self.checkpoint_every.lock();
-        let (addresses, directory) = (self.addresses.lock().clone(), "/log".into());
-        let config = Config {
-            number: self.number,
-            logs: self.logs.lock()[replica],
-            server: KEY,
-            replica,
-            addresses,
-            directory,
-        };
-        let process = Process { log: Log::open(host, config, ledger).await?, window };
+        let process = Process { log: Log::open(host, self.config(replica), ledger).await?, window };
         if *self.is_attended.lock() {
             [Doubt::New, Doubt::Loss].into_iter().for_each(|doubt| process.log.settle(doubt));
         }

@@ -105,12 +105,12 @@ fn files_of_a_newer_release_or_another_log_are_refused_and_left_alone() {
         for path in log_files(&image) {
             let mut newer = image.clone();
             let bytes = newer.files.get_mut(&path).unwrap();
-            bytes[8] = 4;
+            bytes[8] = 5;
             let checksum = crc32fast::hash(&bytes[..12]).to_le_bytes();
             bytes[12..16].copy_from_slice(&checksum);
             cluster.node(0).disk().restore(&newer);
             let opened = cluster.try_start(0).await;
-            assert!(matches!(opened, Err(OpenError::NewerFormat { version: 4, .. })), "{opened:?}");
+            assert!(matches!(opened, Err(OpenError::NewerFormat { version: 5, .. })), "{opened:?}");
             assert!(cluster.node(0).disk().image() == newer);
         }
         let open_as = async |replicas, number| {
@@ -119,7 +119,15 @@ fn files_of_a_newer_release_or_another_log_are_refused_and_left_alone() {
             other.try_start(0).await
         };
         assert!(matches!(open_as(3, 1).await, Err(OpenError::Foreign { .. })));
-        assert!(matches!(open_as(1, 0).await, Err(OpenError::Resized { first: 3, now: 1, .. })));
+        // A config that lists it alone does not make it so.
+        let alone = Cluster::new(1, 1, 0);
+        alone.node(0).disk().restore(&image);
+        alone.start(0).await;
+        assert!(alone.propose(0, b"").await.is_err());
+        assert_eq!(
+            alone.status(0).phase,
+            guildhall_log::Phase::Starting { waiting_for: vec![1, 2] }
+        );
     });
 }
 

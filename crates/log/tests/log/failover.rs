@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 use crate::cluster::{Cluster, REQUESTS, ms, seconds, until};
 
 /// The longest time between two acknowledgements since `began`.
-fn longest_pause(cluster: &Cluster, began: Instant) -> Duration {
+pub fn longest_pause(cluster: &Cluster, began: Instant) -> Duration {
     let record = cluster.record.lock();
     let times = record.acknowledged.iter().map(|(_, _, at)| *at).filter(|at| *at > began);
     let times: Vec<_> = [began].into_iter().chain(times).chain([Instant::now()]).collect();

@@ -107,6 +107,7 @@ fn a_leaders_report_lapses_when_it_returns_with_an_empty_disk() {
         let cluster = Cluster::running(1).await;
         sleep(ms(100)).await;
         let [holder, _] = [1, 2].map(|replica| Holder::serve(&cluster, replica));
+        let before = cluster.status(1).last_index;
         let replace_leader = async {
             sleep(ms(20)).await;
             cluster.world.isolate("r0");
@@ -123,7 +124,7 @@ fn a_leaders_report_lapses_when_it_returns_with_an_empty_disk() {
         };
         let (written, ()) = tokio::join!(cluster.propose(0, TEXT), replace_leader);
         assert_eq!(written, Err(Unavailable));
-        assert!(cluster.status(1).last_index == 2 && cluster.lines(1).is_empty());
+        assert!(cluster.status(1).last_index == before + 1 && cluster.lines(1).is_empty());
     });
 }
 

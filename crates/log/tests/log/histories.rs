@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use guildhall_log::legacy::OldLog;
-use guildhall_log::{Config, Difference, Doubt, OpenError, Phase, Unavailable};
+use guildhall_log::{Difference, Doubt, OpenError, Phase, Unavailable};
 use guildhall_testhost::{Image, run};
 use tokio::time::sleep;
 
@@ -178,7 +178,7 @@ fn upgraded(seed: u64) -> Arc<Cluster> {
     let cluster = Cluster::new(seed, 3, 0);
     for replica in cluster.replicas() {
         let disk = cluster.node(replica).disk().mount();
-        let mark = guildhall_log::seed(&*disk, "/log".as_ref(), 3, 500).unwrap();
+        let mark = guildhall_log::seed(&*disk, "/log".as_ref(), [0, 1, 2].into(), 500).unwrap();
         ledger::save(&*disk, &mark, &[(900, 400)]).unwrap();
     }
     cluster
@@ -220,12 +220,11 @@ fn two_logs_that_go_on_from_the_same_earlier_data_never_meet() {
 fn a_checkpoint_that_an_earlier_release_saved_beyond_its_log_is_no_damage() {
     run(async {
         let host = Cluster::new(0, 3, 0).node(0).start(None);
-        let mut mark = guildhall_log::seed(&*host.disk, "/log".as_ref(), 3, 500).unwrap();
-        // A mark's index is followed by 29 bytes.
-        mark.last_chunk_mut::<37>().unwrap()[0] = 5;
-        let (addresses, directory) = (vec!["a:1".into(); 3], "/log".into());
-        let config =
-            Config { number: 0, logs: 1, server: [0; 32], replica: 0, addresses, directory };
+        let mut mark =
+            guildhall_log::seed(&*host.disk, "/log".as_ref(), [0, 1, 2].into(), 500).unwrap();
+        // A mark's index is followed by 30 bytes.
+        mark.last_chunk_mut::<38>().unwrap()[0] = 5;
+        let config = Cluster::new(0, 3, 0).config(0);
         let log = OldLog::read(&host, &config, Some(&mark)).unwrap().unwrap();
         assert_eq!((log.checkpoint().map(|it| it.index), log.entries().count()), (Some(5), 0));
     });
@@ -343,6 +342,7 @@ fn a_name_is_agreed_through_power_cuts_and_a_lost_disk_at_any_moment() {
                 }
                 cluster.record.lock().expects_loss = is_loss;
                 cluster.check().await;
+                cluster.until_all_vote().await;
                 [0, 1].into_iter().for_each(|replica| drop(take(&cluster, replica)));
             }
         });

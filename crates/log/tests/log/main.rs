@@ -13,6 +13,7 @@ mod full_links;
 mod histories;
 mod ledger;
 mod losses;
+mod members;
 mod origins;
 mod power_cuts;
 mod read_errors;

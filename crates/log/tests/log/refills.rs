@@ -19,6 +19,7 @@ async fn lose_one_during_a_refill(seed: u64) -> Arc<Cluster> {
     let window = cluster.process(2).unwrap().window;
     window.lock().fetch_time = seconds(20);
     until("the refill", || window.lock().fetches == 1).await;
+    until("its vote", || cluster.log(1).committed_membership().voters.len() == 3).await;
     cluster.kill(1);
     cluster.node(1).disk().wipe();
     cluster

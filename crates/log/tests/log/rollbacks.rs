@@ -64,6 +64,7 @@ fn volumes_that_return_after_their_replicas_were_refilled_are_no_originals() {
                 volumes.push((replica, take(&cluster, replica)));
                 cluster.start(replica).await;
                 until("the refill", || cluster.log(replica).is_whole()).await;
+                cluster.until_all_vote().await;
             }
             cluster.node(third).power_loss();
             cluster.kill(third);

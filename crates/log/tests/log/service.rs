@@ -108,7 +108,7 @@ fn a_seeded_state_reaches_a_replica_with_an_empty_disk() {
         let cluster = Cluster::new(1, 3, 1);
         for replica in [0, 2] {
             let disk = cluster.node(replica).disk().mount();
-            let mark = guildhall_log::seed(&*disk, "/log".as_ref(), 3, 500).unwrap();
+            let mark = guildhall_log::seed(&*disk, "/log".as_ref(), [0, 1, 2].into(), 500).unwrap();
             ledger::save(&*disk, &mark, &[(900, 400)]).unwrap();
         }
         cluster.start_all().await;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use guildhall_log::{Config, Log, Phase};
+use guildhall_log::{Log, Phase};
 use guildhall_testhost::{Image, run};
 use tokio::time::sleep;
 
@@ -16,8 +16,7 @@ async fn twin(cluster: &Cluster, replica: usize, disk: &Image) -> Process {
     let node = cluster.world.node("spare");
     node.disk().restore(disk);
     let host = node.start(Some(KEY));
-    let (addresses, directory) = (cluster.addresses.lock().clone(), "/log".into());
-    let config = Config { number: 0, logs: 3, server: KEY, replica, addresses, directory };
+    let config = cluster.config(replica);
     let ledger = Ledger::open(&host);
     Process { window: ledger.window.clone(), log: Log::open(host, config, ledger).await.unwrap() }
 }

@@ -81,8 +81,9 @@ impl Follower {
     /// It reads from any replica that serves, or `only` from one.
     pub fn new(host: &Host, config: &Arc<Config>, part: Part, only: Option<usize>) -> Self {
         // A log's leader has the most to do, and is at first the replica of its number.
-        let (log, count) = (part.log, config.replicas.len());
-        let all = (1..=count).map(|step| (usize::from(log) + step) % count);
+        let (log, numbers) = (part.log, Vec::from_iter(config.members().into_keys()));
+        let all =
+            (1..=numbers.len()).map(|step| numbers[(usize::from(log) + step) % numbers.len()]);
         Self {
             host: host.clone(),
             config: config.clone(),

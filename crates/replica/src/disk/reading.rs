@@ -1,4 +1,4 @@
-//! How much room one replica has, and what follows from three such readings.
+//! How much room one replica has, and what follows from all such readings.
 
 use serde::{Deserialize, Serialize};
 
@@ -94,17 +94,21 @@ impl Reading {
             Peer::Silent => None,
             Peer::Heard(reading) => Some(reading.room(floor)),
         });
-        match rooms.collect::<Vec<_>>()[..] {
-            [one, other] => own.clamp(one.min(other), one.max(other)),
-            [one] => own.min(one),
-            _ => own,
-        }
+        let mut rooms = Vec::from_iter(rooms.chain([own]));
+        rooms.sort_unstable();
+        rooms[(rooms.len() - 1) / 2]
     }
 
-    /// Whether this replica should leave the logs to the other two: holding what they hold would
-    /// take half of its reserve, and both are clearly better off.
+    /// Whether this replica should leave the logs to the others: holding what they hold would
+    /// take half of its reserve, and most are clearly better off.
     pub(crate) fn should_sit_out(self, peers: &[Peer]) -> bool {
-        let [Peer::Heard(one), Peer::Heard(other)] = peers else { return false };
+        let heard = |peer: &Peer| if let Peer::Heard(it) = peer { Some(*it) } else { None };
+        let mut others = Vec::from_iter(peers.iter().filter_map(heard));
+        others.sort_by_key(|it| std::cmp::Reverse(it.slack_bytes));
+        // The last two of the roomiest majority.
+        let Some([.., one, other]) = others.get(..peers.len().div_ceil(2) + 1) else {
+            return false;
+        };
         let is_short = |[own, one, other]: [Self; 3], lacking_bytes: i64| {
             let caught_up = own.slack_bytes - lacking_bytes;
             caught_up < own.reserve_bytes / 2

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use guildhall_flow::UPKEEP_PERIOD;
+use guildhall_log::REPLICAS_MAX;
 use guildhall_machine::{TenureId, footprint};
 use guildhall_protocol::Problem;
 use parking_lot::Mutex;
@@ -67,8 +68,8 @@ impl Drop for HeldRequest {
 
 impl Memory {
     pub(crate) fn new(logs: Vec<Arc<ShardState>>, admission: Admission) -> Self {
-        let (own, replicas) = (logs[0].host.memory_bytes, &logs[0].config.replicas);
-        let replica_bytes = replicas.iter().map(|_| AtomicU64::new(own)).collect();
+        let own = logs[0].host.memory_bytes;
+        let replica_bytes = (0..REPLICAS_MAX).map(|_| AtomicU64::new(own)).collect();
         let (copies, groups, authored, edges, inherited_bytes, chains, requests) =
             Default::default();
         Self {
@@ -123,8 +124,9 @@ impl Memory {
 
     /// Lets in a command that adds at most `bytes` to a copy. A refusal does not depend on their number.
     pub async fn book(&self, bytes: u64) -> Result<Booking<'_>, Problem> {
-        // Three replicas let commands in at once.
-        self.copies.book(bytes, async || Ok(self.room().ok_or(Problem::Full)? / 3)).await
+        // All replicas let commands in at once.
+        let replicas = self.logs[0].config.members().len().max(3) as u64;
+        self.copies.book(bytes, async || Ok(self.room().ok_or(Problem::Full)? / replicas)).await
     }
 
     /// Waits for the turn of a command that has the authority commit so many `bytes` in circles. No
@@ -152,10 +154,18 @@ impl Memory {
         self.replica_bytes.get(replica).inspect(|known| known.store(bytes, Ordering::Relaxed));
     }
 
+    /// Forgets the memory of replicas that have left.
+    fn forget_former(&self) {
+        let (host, members) = (&self.logs[0].host, self.logs[0].config.members());
+        let former = (0..REPLICAS_MAX).filter(|it| !members.contains_key(it));
+        former.for_each(|replica| self.note(replica, host.memory_bytes));
+    }
+
     /// Tells `peer` of this replica's memory and learns of its, which holds until either starts again.
     pub(crate) async fn introduce(&self, peer: usize) {
         let (host, config) = (&self.logs[0].host, &self.logs[0].config);
         let request = ReplicaRequest::Memory { from: config.replica, bytes: host.memory_bytes };
+        self.forget_former();
         loop {
             if let Some(PeerFrame::Memory(bytes)) = ask_replica(host, config, peer, &request).await
             {

@@ -59,7 +59,7 @@ pub struct Space {
 struct State {
     /// Each reading is kept with the bytes that this replica had applied by then.
     own: (Reading, u64),
-    peers: Vec<(Peer, u64)>,
+    peers: HashMap<usize, (Peer, u64)>,
     /// What each author has put in the reserve through this replica, since the server filled.
     spent: HashMap<(GroupId, PublicKey), i64>,
     shares: HashMap<GroupId, shares::Share>,
@@ -75,9 +75,8 @@ impl Space {
         admission: Admission,
     ) -> io::Result<Self> {
         let (host, config) = (shards[0].state.host.clone(), shards[0].state.config.clone());
-        let (own, peers) =
-            (watch::measure(&volumes, &shards)?, vec![Default::default(); config.peers().count()]);
-        let state = Mutex::new(State { own, peers, ..State::default() });
+        let own = watch::measure(&volumes, &shards)?;
+        let state = Mutex::new(State { own, ..State::default() });
         let (measured, additions, refusals) = Default::default();
         Ok(Self { volumes, host, config, shards, admission, state, measured, additions, refusals })
     }
@@ -90,7 +89,8 @@ impl Space {
     fn readings(&self) -> (Reading, Vec<Peer>) {
         let (state, applied) = (self.state.lock(), self.applied_bytes());
         let now = |reading: Reading, then| reading.after(applied.saturating_sub(then));
-        let peers = state.peers.iter().map(|&(peer, then)| match peer {
+        let peers = self.config.peers().map(|it| state.peers.get(&it).copied().unwrap_or_default());
+        let peers = peers.map(|(peer, then)| match peer {
             Peer::Heard(reading) => Peer::Heard(now(reading, then)),
             unheard => unheard,
         });

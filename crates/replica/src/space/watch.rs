@@ -78,7 +78,7 @@ impl Space {
         }
     }
 
-    pub(crate) async fn keep_exchanging(&self, index: usize, replica: usize) {
+    pub(crate) async fn keep_exchanging(&self, replica: usize) {
         let mut measured = self.measured.subscribe();
         loop {
             let (own, peers) = self.readings();
@@ -92,7 +92,7 @@ impl Space {
                     _ => Peer::Silent,
                 };
             }
-            self.note_peer(index, peer);
+            self.note_peer(replica, peer);
             self.react();
             let _ = measured.changed().await;
         }
@@ -100,8 +100,8 @@ impl Space {
 
     /// Takes a fellow replica's reading, and gives this one's.
     pub fn answer(&self, from: usize, reading: Reading) -> Reading {
-        if let Some(index) = self.config.peers().position(|peer| peer == from) {
-            self.note_peer(index, Peer::Heard(reading));
+        if self.config.peers().any(|peer| peer == from) {
+            self.note_peer(from, Peer::Heard(reading));
         }
         self.own()
     }
@@ -140,8 +140,8 @@ impl Space {
         }
     }
 
-    fn note_peer(&self, index: usize, peer: Peer) {
+    fn note_peer(&self, replica: usize, peer: Peer) {
         let applied = self.applied_bytes();
-        self.state.lock().peers[index] = (peer, applied);
+        self.state.lock().peers.insert(replica, (peer, applied));
     }
 }

@@ -92,7 +92,7 @@ async fn until_outvoted(shard: &Shard, log: u8) {
     }
 }
 
-/// `true` if a peer shares this replica's latest digest, and `false` if both have others.
+/// `true` if a peer shares this replica's latest digest, and `false` if most have others.
 async fn poll(ShardState { host, config, comparison, .. }: &ShardState, log: u8) -> Option<bool> {
     let (ours, request) = (comparison.digests.lock().clone(), ReplicaRequest::Digests { log });
     let answers = config.peers().map(|peer| ask_replica(host, config, peer, &request));
@@ -106,5 +106,5 @@ async fn poll(ShardState { host, config, comparison, .. }: &ShardState, log: u8)
             _ => {}
         }
     }
-    (against == 2).then_some(false)
+    (against >= 2 && 2 * against > config.members().len()).then_some(false)
 }

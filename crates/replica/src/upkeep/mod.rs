@@ -76,7 +76,7 @@ pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answe
         ReplicaRequest::Standing { log } => {
             let is_whole = replica.shards.iter().all(|shard| shard.log.is_whole());
             let shard = replica.shards.get(usize::from(log)).filter(|_| is_whole);
-            return Ok(shard.map_or(PeerFrame::No, |it| PeerFrame::Standing(it.log.standing())));
+            return Ok(shard.map_or(PeerFrame::No, |it| PeerFrame::Standing(it.log.report())));
         }
         ReplicaRequest::Fit { waited_periods } => {
             return Ok(if replica.is_fit(waited_periods) { PeerFrame::Yes } else { PeerFrame::No });

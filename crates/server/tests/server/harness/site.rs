@@ -37,6 +37,7 @@ pub fn config(name: &str, replicas: usize) -> Config {
         replicas: addresses,
         directory: "/data".into(),
         sealed_directory: Some("/sealed".into()),
+        placement: <_>::default(),
         logs: 1,
         registrations: Allow::Anyone,
         groups: Allow::Anyone,

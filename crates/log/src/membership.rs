@@ -1,0 +1,221 @@
+//! Who a log's replicas are, as the log itself records it.
+//!
+//! The operator gives the *plan*: each member, and what it is meant to be. The leader brings the
+//! *voters* into line with that, and with who answers: see `steward`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::position::{Position, count_through};
+
+/// Replicas have numbers below this.
+pub const REPLICAS_MAX: usize = 16;
+
+/// What later releases add to a structure, by tag. A reader keeps those that it does not know.
+pub type Extensions = BTreeMap<u16, Vec<u8>>;
+
+/// What a member is meant to be.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Duty {
+    /// It votes whenever it answers and has caught up.
+    #[default]
+    Voter,
+    /// It holds everything and serves callers, but no commit waits for it.
+    Learner,
+    /// It goes once the other voters are in place.
+    Leaving,
+}
+
+/// One replica.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Where its fellows call it.
+    pub address: String,
+    /// What fails together with it.
+    pub zone: Option<String>,
+    /// What it is meant to be.
+    pub duty: Duty,
+    /// The newest set of commands that it last said it can apply, or 0 if it has not said.
+    pub command_set: u32,
+    pub(crate) extensions: Extensions,
+}
+
+impl Member {
+    /// As an operator describes it.
+    pub fn new(address: impl Into<String>, zone: Option<String>, duty: Duty) -> Self {
+        Self { address: address.into(), zone, duty, ..Self::default() }
+    }
+}
+
+/// Replicas by their numbers.
+pub type Members = BTreeMap<usize, Member>;
+
+/// Voters at these addresses, numbered from 0, in no zone.
+pub fn voters_at(addresses: impl IntoIterator<Item = impl Into<String>>) -> Members {
+    addresses
+        .into_iter()
+        .map(|address| Member::new(address, None, Duty::Voter))
+        .enumerate()
+        .collect()
+}
+
+/// The numbers of those that are meant to vote.
+pub fn planned_voters(members: &Members) -> BTreeSet<usize> {
+    members.iter().filter(|(_, it)| it.duty == Duty::Voter).map(|(number, _)| *number).collect()
+}
+
+/// The operator's wish. Of two, the higher revision stands.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Plan {
+    /// Counted from 1.
+    pub revision: u64,
+    /// All that should be members.
+    pub members: Members,
+}
+
+impl Plan {
+    pub(crate) fn is_sound(&self) -> bool {
+        !planned_voters(&self.members).is_empty()
+            && self.members.keys().all(|it| *it < REPLICAS_MAX)
+    }
+}
+
+/// The content of an entry that changes a log's replicas.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    /// That of the plan, or 0 if none has been recorded.
+    pub revision: u64,
+    /// The plan's, and those that are leaving.
+    pub members: Members,
+    /// A commit needs a majority of these.
+    pub voters: BTreeSet<usize>,
+    /// Learners that the next change may make voters.
+    pub joining: BTreeSet<usize>,
+    pub(crate) extensions: Extensions,
+}
+
+impl Membership {
+    /// That of a log before its first entry of this kind.
+    pub(crate) fn founding(voters: BTreeSet<usize>) -> Self {
+        let members = voters.iter().map(|number| (*number, Member::default())).collect();
+        Self { members, voters, ..Self::default() }
+    }
+
+    /// The plan that it follows.
+    pub fn plan(&self) -> Plan {
+        let staying = self.members.iter().filter(|(_, it)| it.duty != Duty::Leaving);
+        let planned = |it: &Member| Member::new(&it.address, it.zone.clone(), it.duty);
+        let members = staying.map(|(number, it)| (*number, planned(it))).collect();
+        Plan { revision: self.revision, members }
+    }
+
+    /// The newest set of commands that every member can apply. A new kind of command must wait for it.
+    pub fn command_set(&self) -> u32 {
+        self.members.values().map(|it| it.command_set).min().unwrap_or(0)
+    }
+
+    /// Whether `replicas` hold a majority of the voters.
+    pub fn is_quorum(&self, replicas: impl Fn(usize) -> bool) -> bool {
+        2 * self.voters.iter().filter(|it| replicas(**it)).count() > self.voters.len()
+    }
+
+    /// Those that may have a part in a commit under this membership or the next.
+    pub(crate) fn electorate(&self) -> impl Iterator<Item = usize> {
+        self.voters.union(&self.joining).copied()
+    }
+
+    /// Whether the others hold every commit, and the next membership if that is committed, although
+    /// the replicas that are `lost` do not. A majority of one voter fewer must still meet them.
+    pub(crate) fn survives(&self, lost: impl Fn(usize) -> bool) -> bool {
+        let spare = (self.voters.len().saturating_sub(1) / 2).max(1);
+        self.electorate().filter(|it| lost(*it)).count() <= spare
+            && (self.members.len() == 1 || !self.voters.iter().all(|it| lost(*it)))
+    }
+
+    /// The voters in the order in which they should lead the log of this `number`.
+    pub(crate) fn succession(&self, number: u8) -> Vec<usize> {
+        let mut line = Vec::from_iter(planned_voters(&self.members));
+        let first = usize::from(number) % line.len().max(1);
+        line.rotate_left(first);
+        let others = Vec::from_iter(self.voters.iter().filter(|it| !line.contains(it)));
+        line.retain(|it| self.voters.contains(it));
+        line.extend(others);
+        line
+    }
+
+    pub(crate) fn is_sound(&self) -> bool {
+        !self.voters.is_empty()
+            && self.members.keys().all(|it| *it < REPLICAS_MAX)
+            && self.electorate().all(|it| self.members.contains_key(&it))
+    }
+}
+
+/// A membership, and where it stands in the log.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placed {
+    /// `None` for the founding one, which no entry holds.
+    pub position: Option<Position>,
+    pub membership: Arc<Membership>,
+}
+
+impl Placed {
+    pub fn founding(voters: BTreeSet<usize>) -> Self {
+        Self { position: None, membership: Membership::founding(voters).into() }
+    }
+}
+
+/// The memberships that count in one replica's log. A leader makes none until the last is committed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Memberships {
+    /// The newest that is known to be committed.
+    pub committed: Placed,
+    pub pending: Option<Placed>,
+}
+
+impl Memberships {
+    pub fn new(committed: Placed) -> Self {
+        Self { committed, pending: None }
+    }
+
+    /// The one that Raft goes by.
+    pub fn newest(&self) -> &Placed {
+        self.pending.as_ref().unwrap_or(&self.committed)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Placed> {
+        [&self.committed].into_iter().chain(&self.pending)
+    }
+
+    /// Whether these two are a majority whichever of the memberships stands.
+    pub fn are_quorum(&self, one: usize, other: usize) -> bool {
+        self.iter().all(|it| it.membership.is_quorum(|voter| voter == one || voter == other))
+    }
+
+    pub fn push(&mut self, placed: Placed) {
+        if let Some(earlier) = self.pending.replace(placed) {
+            self.committed = earlier;
+        }
+    }
+
+    pub fn truncate(&mut self, from_index: u64) {
+        self.pending.take_if(|it| count_through(it.position) > from_index);
+    }
+
+    /// This many of the log's entries are committed.
+    pub fn commit(&mut self, count: u64) {
+        if let Some(placed) = self.pending.take_if(|it| count_through(it.position) <= count) {
+            self.committed = placed;
+        }
+    }
+
+    /// A peer's state replaces the first `count` entries.
+    pub fn install(&mut self, count: u64, placed: Option<Placed>) {
+        self.pending.take_if(|it| count_through(it.position) <= count);
+        if let Some(placed) = placed.filter(|it| it.position > self.committed.position) {
+            self.committed = placed;
+        }
+    }
+}
