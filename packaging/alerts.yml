@@ -36,7 +36,7 @@ groups:
         expr: guildhall_diverged_logs > 0
         labels: { severity: critical }
         annotations:
-          summary: '{{ $labels.instance }} differs from both other replicas. See "Replace a replica" in the manual.'
+          summary: '{{ $labels.instance }} differs from the other replicas. See "Placing replicas" in the manual.'
       - alert: GuildhallDiskFull
         expr: guildhall_disk_full == 1
         labels: { severity: critical }

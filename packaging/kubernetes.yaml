@@ -71,8 +71,9 @@ metadata:
   name: guildhall
 spec:
   serviceName: guildhall
+  # Each needs a [[replica]] table, and `guildhall server replicas` after a change.
   replicas: 3
-  # No replica is ready until all three run.
+  # A new server's replicas are not ready until all run.
   podManagementPolicy: Parallel
   selector:
     matchLabels: { app: guildhall, role: replica }
@@ -89,6 +90,14 @@ spec:
         fsGroup: 7400
         fsGroupChangePolicy: OnRootMismatch
         seccompProfile: { type: RuntimeDefault }
+      # Three replicas get a zone each, and five get two, two and one.
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          minDomains: 3
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector:
+            matchLabels: { app: guildhall, role: replica }
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
@@ -184,6 +193,11 @@ spec:
         fsGroupChangePolicy: OnRootMismatch
         seccompProfile: { type: RuntimeDefault }
       topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: { app: guildhall, role: front }
         - topologyKey: kubernetes.io/hostname
           maxSkew: 1
           whenUnsatisfiable: ScheduleAnyway

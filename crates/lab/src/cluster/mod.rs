@@ -20,7 +20,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use cores::Cores;
 use disk::DiskControl;
-use guildhall_protocol::{Hint, SecretKey};
+use guildhall_protocol::Hint;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use process::Process;
@@ -107,7 +107,7 @@ impl Cluster {
         let cluster = Self { plan, network, cores, binary, directory, ids, replicas };
         fs::write(cluster.directory.join("disk_shim.so"), disk::SHIM)?;
         for id in &cluster.ids {
-            cluster.write_config(id.server, &keys.servers[id.server])?;
+            cluster.write_config(id.server, keys)?;
             if id.front().is_none() {
                 disk::clone_directory(&seeded.join(server_name(id.server)), &cluster.data(*id))?;
                 cluster.disk(*id).reset(&cluster.data(*id))?;
@@ -148,22 +148,23 @@ impl Cluster {
         self.path(id.server, &format!("{role}-{number}.log"))
     }
 
-    fn write_config(&self, server: ServerNumber, key: &SecretKey) -> std::io::Result<()> {
+    fn write_config(&self, server: ServerNumber, keys: &Keys) -> std::io::Result<()> {
         fs::create_dir_all(self.path(server, ""))?;
         let mut key_file = File::options();
         key_file.write(true).create(true).truncate(true).mode(0o600);
         key_file
             .open(self.path(server, "server.key"))?
-            .write_all(hex::encode(key.seed()).as_bytes())?;
-        let governed =
-            if self.plan.federation.servers[server].governs { "anyone" } else { "nobody" };
-        let mut config = format!(
+            .write_all(hex::encode(keys.servers[server].seed()).as_bytes())?;
+        let (planned, addresses) = (&self.plan.federation.servers[server], &self.network.addresses);
+        let governed = if planned.governs { "anyone" } else { "nobody" };
+        let witness = self.plan.witness(server).map(|it| hint(&self.plan, keys, addresses, it));
+        let mut config = witness.map(|it| format!("witness = '{it}'\n")).unwrap_or_default();
+        config += &format!(
             "key_file = 'server.key'\nname = '{}'\nallow_private_addresses = true\n\n\
              [quotas]\nproxies = ['0.0.0.0/0', '::/0']\n\n\
              [allow]\nregistrations = 'anyone'\ngroups = '{governed}'\nhandoffs = '{governed}'\n",
             server_name(server),
         );
-        let addresses = &self.network.addresses;
         for id in processes(&self.plan, server) {
             let (public, listen) = (addresses.public(id), addresses.listen(id));
             config += &format!(
@@ -173,6 +174,11 @@ impl Cluster {
                 addresses.operator(id),
                 listen.ip(),
             );
+            if (planned.voters()..planned.replicas()).contains(&id.replica) {
+                config += "learner = true\n";
+            }
+            let site = planned.replica_sites.get(id.replica);
+            config.extend(site.map(|site| format!("zone = 'site-{site}'\n")));
         }
         fs::write(self.path(server, "server.toml"), config)
     }
@@ -216,6 +222,21 @@ impl Cluster {
             replica.crashes.extend(crash);
             replica.end_life();
         }
+    }
+
+    /// Asks a process to stop, as an operator would, and waits until it has.
+    pub async fn stop(&self, id: ReplicaId) -> anyhow::Result<()> {
+        let crash = self.crash(id);
+        self.replicas[&id].lock().crashes.extend(crash);
+        self.signal(id, Signal::TERM);
+        let ended = || self.replicas[&id].lock().process.as_mut().map(Process::exit_status);
+        while ended() == Some(None) {
+            sleep(POLL).await;
+        }
+        let is_clean = ended().flatten().is_none_or(|status| status.success());
+        self.replicas[&id].lock().end_life();
+        anyhow::ensure!(is_clean, "{id} did not stop cleanly:{}", self.end_of_log(id));
+        Ok(())
     }
 
     /// Starts a replica afresh on its disk, unless a fault has ended or stopped it for good.

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use guildhall_protocol::GroupId;
 use guildhall_server::Status;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -61,8 +63,10 @@ impl Cluster {
     ) -> Option<usize> {
         let due = Instant::now() + limit;
         while Instant::now() < due {
-            for id in replicas(&self.plan, server) {
-                let Some(Status { logs, .. }) = self.status(id).await else { continue };
+            let ask = async |id| (id, self.status::<Status>(id).await);
+            let mut answers = FuturesUnordered::from_iter(replicas(&self.plan, server).map(ask));
+            while let Some((id, status)) = answers.next().await {
+                let Some(Status { logs, .. }) = status else { continue };
                 let log =
                     logs.get(group.map_or(0, |group| usize::from(group.0[0])) % logs.len().max(1));
                 if log.is_some_and(|log| log.available && log.leader == Some(id.replica)) {

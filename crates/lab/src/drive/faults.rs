@@ -76,11 +76,12 @@ impl Faults {
                 vec![governance().source.unwrap_or(governance().authority())]
             }
             FaultTarget::Site(name) => {
-                let mut sites = plan.scenario.network.iter().flat_map(|network| &network.sites);
-                let site = sites.position(|site| site.name == *name);
+                let site = plan.scenario.site(name);
                 let servers = plan.federation.servers.iter().enumerate();
                 servers
-                    .filter(|(_, one)| Some(one.site) == site)
+                    .filter(|(_, one)| {
+                        (0..=one.replicas()).any(|process| Some(one.site_of(process)) == site)
+                    })
                     .filter(|(_, one)| spec.replica != ReplicaChoice::Front || one.fronts > 0)
                     .map(|(server, _)| server)
                     .collect()
@@ -98,7 +99,23 @@ impl Faults {
         let (world, clock) = (&self.world, &self.world.clock);
         let mut ids = Vec::from_iter(replicas(&world.plan, server));
         let fronts = Vec::from_iter(ReplicaId::fronts(&world.plan, server));
-        let whole_server = spec.replica == ReplicaChoice::All || ids.len() == 1;
+        let planned = &world.plan.federation.servers[server];
+        let takes_all = spec.replica == ReplicaChoice::All || ids.len() == 1;
+        if takes_all && matches!(spec.kind, FaultKind::Dark | FaultKind::Restart) {
+            ids.extend(&fronts);
+        }
+        if let FaultTarget::Site(name) = &spec.target
+            && takes_all
+        {
+            ids.retain(|id| Some(planned.site_of(id.replica)) == world.plan.scenario.site(name));
+        }
+        if ids.is_empty() {
+            return Ok(());
+        }
+        let voters = ids.iter().filter(|id| id.replica < planned.voters()).count();
+        // A server that keeps a majority is not lost.
+        let is_rolling = spec.kind == FaultKind::Restart && planned.voters() > 1;
+        let whole_server = takes_all && 2 * voters >= planned.voters() && !is_rolling;
         let (mut turn, mut due) = (None, clock.now() + micros(self.lead_s()));
         if !world.network.addresses.is_here(server) {
             ids.clear();
@@ -106,10 +123,12 @@ impl Faults {
             anyhow::ensure!(!fronts.is_empty(), "server:{} has no fronts", server + 1);
             ids = vec![fronts[block % fronts.len()]];
         } else if !whole_server {
-            if **turn.insert(self.turns[server].lock().await) {
+            if !spec.overlaps && **turn.insert(self.turns[server].lock().await) {
                 anyhow::bail!("it could not be made, because another replica never healed");
             }
             due = clock.now() + micros(self.lead_s());
+        }
+        if !takes_all && !ids.is_empty() && spec.replica != ReplicaChoice::Front {
             let mut groups = 0..world.plan.groups.len() as GroupNumber;
             let governed = || groups.find(|group| world.governance(*group).authority() == server);
             let group = self.group(spec).or_else(governed).map(|group| world.group_id(group));
@@ -121,15 +140,23 @@ impl Faults {
                 ));
                 0
             });
-            ids =
-                vec![ids[(writer + usize::from(spec.replica == ReplicaChoice::Other)) % ids.len()]];
+            ids.truncate(planned.voters());
+            ids.rotate_left((writer + usize::from(spec.replica == ReplicaChoice::Other)) % planned.voters());
+            // Beside an earlier fault, the next may be down already.
+            let is_down = |id: &ReplicaId| self.cluster.ids.contains(id) && self.cluster.is_frozen(*id);
+            ids = Vec::from_iter(ids.into_iter().find(|id| !is_down(id)));
         }
         let own = Vec::from_iter(ids.iter().copied().filter(|id| self.cluster.ids.contains(id)));
         clock.sleep_until(due).await;
         let began = clock.now();
         world.cues.give(spec.label.as_deref(), false, began);
-        self.strike(spec, &own, images).await?;
         let (mut ended, mut recovered) = (None, None);
+        if spec.kind == FaultKind::Restart {
+            self.restart_in_turn(&ids).await?;
+            (ended, recovered) = (Some(clock.now()), Some(clock.now()));
+        } else {
+            self.strike(spec, &own, images).await?;
+        }
         if let Some(for_s) = spec.for_s {
             clock.sleep_until((began + micros(for_s)).min(world.drain_end())).await;
             own.iter().try_for_each(|id| self.heal(spec, *id))?;
@@ -149,16 +176,26 @@ impl Faults {
         Ok(())
     }
 
+    /// Each is stopped as soon as the last says that it serves.
+    async fn restart_in_turn(&self, ids: &[ReplicaId]) -> anyhow::Result<()> {
+        for &id in ids {
+            self.cluster.stop(id).await?;
+            self.cluster.start(id)?;
+            self.cluster.wait_until_serving(&[id], duration(self.world.deadline())).await?;
+        }
+        Ok(())
+    }
+
     async fn strike(&self, spec: &Fault, ids: &[ReplicaId], images: &Images) -> anyhow::Result<()> {
         let cluster = &self.cluster;
-        if !matches!(spec.kind, FaultKind::Pause | FaultKind::Partition | FaultKind::SlowDisk) {
+        if !matches!(spec.kind, FaultKind::Pause | FaultKind::Dark | FaultKind::Partition | FaultKind::SlowDisk) {
             tokio::task::block_in_place(|| cluster.kill(ids));
         }
         for &id in ids {
             let (data, disk) = (cluster.data(id), cluster.disk(id));
             match spec.kind {
-                FaultKind::Kill => {}
-                FaultKind::Pause => cluster.signal(id, Signal::STOP),
+                FaultKind::Kill | FaultKind::Restart => {}
+                FaultKind::Pause | FaultKind::Dark => cluster.signal(id, Signal::STOP),
                 FaultKind::Partition => {
                     cut(spec, id).into_iter().for_each(|cut| self.world.network.cut(cut))
                 }
@@ -202,6 +239,10 @@ impl Faults {
                 cut(spec, id).into_iter().for_each(|cut| self.world.network.heal(cut))
             }
             FaultKind::SlowDisk => self.cluster.disk(id).limit(None)?,
+            FaultKind::Dark => {
+                tokio::task::block_in_place(|| self.cluster.kill(&[id]));
+                self.cluster.start(id)?;
+            }
             _ => self.cluster.start(id)?,
         }
         Ok(())

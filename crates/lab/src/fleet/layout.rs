@@ -45,7 +45,10 @@ impl Layout {
 
     fn lay_out_site(&mut self, plan: &Plan, site: usize) -> anyhow::Result<()> {
         let servers = plan.federation.servers.iter().enumerate();
-        let servers = servers.filter(|(_, server)| server.site == site);
+        let is_here = |id: &ReplicaId| plan.federation.servers[id.server].site_of(id.replica) == site;
+        let replicas = |plan, server| replicas(plan, server).filter(is_here);
+        let fronts = |server| ReplicaId::fronts(plan, server).filter(is_here);
+        let servers = servers.filter(|(it, _)| replicas(plan, *it).chain(fronts(*it)).next().is_some());
         let (named, mut others): (Vec<_>, Vec<_>) = servers.partition(|(_, server)| server.named);
         let mut free =
             Vec::from_iter((0..self.hosts.len()).filter(|h| self.hosts[*h].site == site));
@@ -55,8 +58,10 @@ impl Layout {
         });
         let wanted = Vec::from_iter(named.iter().flat_map(|(server, _)| replicas(plan, *server)));
         let servers = named.iter().chain(&others).map(|(server, _)| *server);
-        let fronts = Vec::from_iter(servers.flat_map(|server| ReplicaId::fronts(plan, server)));
-        let spare = others.iter().map(|(_, server)| server.replicas()).max().unwrap_or(1);
+        let fronts = Vec::from_iter(servers.flat_map(fronts));
+        let spare = others.iter().map(|(server, _)| replicas(plan, *server).count()).max();
+        let has_users = plan.federation.servers.iter().any(|server| server.site == site);
+        let spare = spare.unwrap_or(has_users.into());
         if free.len() >= wanted.len() + spare {
             free[..wanted.len()].sort_unstable();
             let alone = free.drain(..wanted.len()).zip(wanted);
@@ -73,7 +78,9 @@ impl Layout {
             (for_servers, for_clients) = free.split_at(free.len() / 2);
         }
         let players = for_clients.iter().copied().filter(|host| !self.hosts[*host].by_hand);
-        self.divide_users(plan, site, Vec::from_iter(players))?;
+        if has_users {
+            self.divide_users(plan, site, Vec::from_iter(players))?;
+        }
         let mut loads = vec![0.0; self.hosts.len()];
         let mut ids = fronts.into_iter().chain(others.iter().flat_map(|one| replicas(plan, one.0)));
         ids.try_for_each(|id| self.place(plan, id, for_servers, &mut loads))

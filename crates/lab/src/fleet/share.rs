@@ -120,6 +120,7 @@ fn check_supported(scenario: &Scenario) -> anyhow::Result<()> {
     for (is_used, what) in [
         (scenario.twin.is_some(), "[twin]"),
         (scenario.faults.iter().any(|one| one.kind == FaultKind::Partition), "a partition"),
+        (scenario.faults.iter().any(|one| one.kind == FaultKind::Restart), "a restart in turn"),
         (scenario.churn.iter().any(|one| one.kind == ChurnKind::CircleCreate), "circle_create"),
         (
             unseen.any(|label| awaited.contains(label)),

@@ -19,14 +19,16 @@ const PORTS_PER_BLOCK: u16 = 4;
 const BLOCKS: std::ops::Range<u8> = 16..250;
 /// Hosts 0 and 1 of a block are the lab's own.
 const FIRST_HOST: usize = 2;
-/// Past the replicas of the most servers that a scenario may have.
-const FIRST_FRONT_HOST: usize = 1 << 15;
+/// Past the first three replicas of the most servers that a scenario may have.
+const FIRST_EXTRA_HOST: usize = 1 << 15;
+/// No server has more replicas.
+const FIRST_FRONT: usize = 8;
 
 /// One process of one server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReplicaId {
     pub server: ServerNumber,
-    /// Fronts are numbered on from the three replicas.
+    /// Fronts are numbered after all possible replicas.
     pub replica: usize,
 }
 
@@ -34,12 +36,12 @@ impl ReplicaId {
     /// A server's fronts.
     pub fn fronts(plan: &Plan, server: ServerNumber) -> impl Iterator<Item = Self> + use<> {
         (0..plan.federation.servers[server].fronts)
-            .map(move |front| Self { server, replica: 3 + front })
+            .map(move |front| Self { server, replica: FIRST_FRONT + front })
     }
 
     /// Its number among its server's fronts, if it is one.
     pub fn front(self) -> Option<usize> {
-        self.replica.checked_sub(3)
+        self.replica.checked_sub(FIRST_FRONT)
     }
 
     /// What `guildhall serve` calls it.
@@ -57,8 +59,8 @@ pub struct Addresses {
     /// of one machine, only the one that runs the servers has it.
     claim: Option<TcpSocket>,
     spread: Option<Spread>,
-    /// In the order of their loopback addresses.
-    fronts: Vec<ReplicaId>,
+    /// All but each server's first three replicas, in the order of their loopback addresses.
+    extras: Vec<ReplicaId>,
 }
 
 /// The addresses of a run on many machines.
@@ -86,13 +88,16 @@ impl Addresses {
         let scenario = &plan.scenario;
         let partitions = scenario.faults.iter().any(|fault| fault.kind == FaultKind::Partition);
         let servers = 0..plan.federation.servers.len();
-        let fronts = servers.flat_map(|server| ReplicaId::fronts(plan, server)).collect();
+        let extras = servers.flat_map(|server| {
+            let later = 3..plan.federation.servers[server].replicas();
+            later.map(move |replica| ReplicaId { server, replica }).chain(ReplicaId::fronts(plan, server))
+        });
         Self {
             block,
             relayed: partitions || scenario.network.is_some(),
             claim: None,
             spread: None,
-            fronts,
+            extras: extras.collect(),
         }
     }
 
@@ -105,7 +110,7 @@ impl Addresses {
             relayed: false,
             claim: Some(claim),
             spread: Some(spread),
-            fronts: Vec::new(),
+            extras: Vec::new(),
         })
     }
 
@@ -122,9 +127,7 @@ impl Addresses {
     pub fn is_here(&self, server: ServerNumber) -> bool {
         !self.is_elsewhere()
             && self.spread.as_ref().is_none_or(|Spread { replicas, own }| {
-                let places =
-                    (0..).map_while(|replica| replicas.get(&ReplicaId { server, replica }));
-                places.into_iter().any(|place| place.ip() == own.ip())
+                replicas.iter().any(|(id, place)| id.server == server && place.ip() == own.ip())
             })
     }
 
@@ -137,8 +140,8 @@ impl Addresses {
     fn of(&self, id: ReplicaId, port: u16) -> SocketAddr {
         match self.spread.as_ref().map(|spread| spread.replicas[&id]) {
             Some(first) => SocketAddr::new(first.ip(), first.port() + port),
-            None => match self.fronts.iter().position(|front| *front == id) {
-                Some(index) => self.at(FIRST_FRONT_HOST + index, port),
+            None => match self.extras.iter().position(|extra| *extra == id) {
+                Some(index) => self.at(FIRST_EXTRA_HOST + index, port),
                 None => self.at(FIRST_HOST + id.server * 3 + id.replica, port),
             },
         }
@@ -180,8 +183,8 @@ impl Addresses {
         let host = usize::from(u16::from_be_bytes([high, low]));
         let index =
             host.checked_sub(FIRST_HOST).filter(|_| block == self.block && !self.is_spread())?;
-        match host.checked_sub(FIRST_FRONT_HOST) {
-            Some(front) => self.fronts.get(front).copied(),
+        match host.checked_sub(FIRST_EXTRA_HOST) {
+            Some(extra) => self.extras.get(extra).copied(),
             None => Some(ReplicaId { server: index / 3, replica: index % 3 }),
         }
     }

@@ -187,10 +187,14 @@ impl Network {
 
     /// The wire between two ends, each a server or else a user of that server.
     fn wire(&self, from: (ServerNumber, Option<usize>), to: (ServerNumber, Option<usize>)) -> Wire {
-        let site = |server: ServerNumber| self.plan.federation.servers[server].site;
-        let link = self.links.get(&(site(from.0), site(to.0))).filter(|_| from.0 != to.0);
+        let site = |(server, process): (ServerNumber, Option<usize>)| {
+            let planned = &self.plan.federation.servers[server];
+            process.map_or(planned.site, |process| planned.site_of(process))
+        };
+        let is_inside = from.0 == to.0 && site(from) == site(to);
+        let link = self.links.get(&(site(from), site(to))).filter(|_| !is_inside);
         let has_client = from.1.is_none() || to.1.is_none();
-        let rtt_ms = match (from.0 == to.0, has_client) {
+        let rtt_ms = match (is_inside, has_client) {
             (true, true) => 0.0,
             (true, false) => self.spec.replica_rtt_ms,
             (false, _) => link.map_or(self.spec.site_rtt_ms, |link| link.0.rtt_ms),

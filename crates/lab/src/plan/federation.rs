@@ -15,19 +15,34 @@ pub struct ServerPlan {
     /// Index into `network.sites`, or 0 without sites.
     pub site: usize,
     pub users: Range<UserNumber>,
-    /// It governs, governed or may come to govern a group, so it has three replicas.
+    /// It governs, governed or may come to govern a group, so it has several replicas.
     pub governs: bool,
     /// A `[[group]]` or `[[handoff]]` names it, so `replica_cores` applies.
     pub named: bool,
     /// It will be killed for good, so no draw picks it.
     pub doomed: bool,
-    /// With any, it has three replicas, and its users call only these.
+    /// With any, it has several replicas, and its users call only these.
     pub fronts: usize,
+    /// How many of its replicas vote, if its `[[server]]` block gives it several.
+    voters: Option<usize>,
+    pub learners: usize,
+    /// Of each replica, unless all are in `site`.
+    pub replica_sites: Vec<usize>,
 }
 
 impl ServerPlan {
+    pub fn voters(&self) -> usize {
+        self.voters.unwrap_or(if self.governs || self.fronts > 0 { 3 } else { 1 })
+    }
+
+    /// The voters come first.
     pub fn replicas(&self) -> usize {
-        if self.governs || self.fronts > 0 { 3 } else { 1 }
+        self.voters() + self.learners
+    }
+
+    /// Where one of its processes is.
+    pub fn site_of(&self, process: usize) -> usize {
+        self.replica_sites.get(process).copied().unwrap_or(self.site)
     }
 }
 
@@ -54,7 +69,22 @@ impl Federation {
             next_user = users.end;
             let doomed = is_doomed(scenario, server, site);
             let fronts = spec.fronts.get(server).map_or(0, |fronts| *fronts as usize);
-            servers.push(ServerPlan { site, users, governs: false, named: false, doomed, fronts });
+            let block = scenario.server(server);
+            let learners = block.map_or(0, |it| it.learners);
+            let names = block.into_iter().flat_map(|it| &it.replica_sites);
+            let replica_sites = Vec::from_iter(names.filter_map(|name| scenario.site(name)));
+            let is_placed = learners > 0 || !replica_sites.is_empty();
+            servers.push(ServerPlan {
+                site,
+                users,
+                governs: false,
+                named: false,
+                doomed,
+                fronts,
+                voters: block.and_then(|it| it.replicas).or(is_placed.then_some(3)),
+                learners,
+                replica_sites,
+            });
         }
         if servers.iter().all(|server| server.doomed || server.users.is_empty()) {
             servers.iter_mut().for_each(|server| server.doomed = false);
@@ -150,10 +180,15 @@ fn is_doomed(scenario: &Scenario, server: ServerNumber, site: usize) -> bool {
     scenario.faults.iter().any(|fault| {
         let struck = match &fault.target {
             FaultTarget::Server(target) => *target == server,
-            FaultTarget::Site(name) => site.is_some_and(|site| site.name == *name),
+            FaultTarget::Site(name) => match scenario.server(server).map(|it| &it.replica_sites) {
+                Some(sites) if !sites.is_empty() => {
+                    2 * sites.iter().filter(|it| *it == name).count() >= sites.len()
+                }
+                _ => site.is_some_and(|site| site.name == *name),
+            },
             FaultTarget::Authority | FaultTarget::HandoffSource => false,
         };
-        let fatal = matches!(fault.kind, FaultKind::Kill | FaultKind::PowerLoss);
+        let fatal = matches!(fault.kind, FaultKind::Kill | FaultKind::PowerLoss | FaultKind::Dark);
         struck && fatal && fault.for_s.is_none() && fault.replica == ReplicaChoice::All
     })
 }

@@ -10,6 +10,7 @@ mod history;
 mod random;
 mod sample;
 mod traffic;
+mod witnesses;
 
 use std::ops::Range;
 

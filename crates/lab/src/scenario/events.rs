@@ -60,6 +60,9 @@ pub struct Fault {
     pub image_at_s: Option<f64>,
     #[serde(default)]
     pub beyond_brief: bool,
+    /// It does not wait for the server's last fault to heal.
+    #[serde(default)]
+    pub overlaps: bool,
 }
 
 impl Fault {
@@ -80,6 +83,8 @@ pub enum FaultKind {
     SlowDisk,
     EmptyDisk,
     OldDisk,
+    Dark,
+    Restart,
 }
 
 impl FaultKind {
@@ -93,6 +98,8 @@ impl FaultKind {
             Self::SlowDisk => "slow_disk",
             Self::EmptyDisk => "empty_disk",
             Self::OldDisk => "old_disk",
+            Self::Dark => "dark",
+            Self::Restart => "restart",
         }
     }
 }

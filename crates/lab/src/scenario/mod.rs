@@ -19,7 +19,7 @@ pub use traffic::{
     SlowClients, Span, Traffic,
 };
 pub use world::{
-    Clients, Federation, Group, Layout, Link, MessageBytes, Network, RouteChoice, Tails, Visibility,
+    Clients, Federation, Group, Layout, Link, MessageBytes, Network, RouteChoice, Server, Tails, Visibility,
 };
 
 /// No real scenario comes near this size.
@@ -60,6 +60,8 @@ pub struct Scenario {
     pub duration_s: f64,
     pub drain_s: f64,
     pub federation: Federation,
+    #[serde(default, rename = "server")]
+    pub servers: Vec<Server>,
     pub network: Option<Network>,
     pub clients: Clients,
     #[serde(rename = "group")]
@@ -120,6 +122,16 @@ pub const BUDGET_KEYS: [&str; 18] = [
 ];
 
 impl Scenario {
+    /// The block of the server with this number.
+    pub fn server(&self, number: usize) -> Option<&Server> {
+        self.servers.iter().find(|it| it.name == ServerChoice::Server(number))
+    }
+
+    /// The index of the site with this name.
+    pub fn site(&self, name: &str) -> Option<usize> {
+        self.network.as_ref()?.sites.iter().position(|site| site.name == name)
+    }
+
     /// Reads and checks a file that is to be played.
     pub fn load(path: &Path) -> Result<Self, ScenarioError> {
         let file = std::io::Read::take(std::fs::File::open(path)?, FILE_BYTES_MAX + 1);

@@ -122,6 +122,7 @@ pub(super) fn validate(scenario: &Scenario) -> Checked {
             }
         };
     }
+    each!(servers, "server", server);
     each!(groups, "group", group);
     scenario.twin.iter().try_for_each(|block| twin(&place("[twin]"), block))?;
     for (kind, index, block) in scenario.traffic() {
@@ -206,6 +207,24 @@ fn network(place: &Place, network: &Network) -> Checked {
         place.within("loss_share", link.loss_share, SHARE)?;
         place.within("mbit_s", link.mbit_s, POSITIVE)
     })
+}
+
+fn server(place: &Place, block: &Server) -> Checked {
+    let number = |key, choice| match choice {
+        ServerChoice::Server(server) => place.server(key, server),
+        _ => place.require(false, key, "it must be `server:N`"),
+    };
+    number("name", block.name)?;
+    let namesakes = place.scenario.servers.iter().filter(|other| other.name == block.name);
+    place.require(namesakes.count() == 1, "name", "two [[server]] blocks have this name")?;
+    place.require(matches!(block.replicas, None | Some(3 | 5)), "replicas", "it must be 3 or 5")?;
+    place.within("learners", block.learners, 0..=3)?;
+    let (count, sites) = (block.replicas.unwrap_or(3) + block.learners, &block.replica_sites);
+    let problem = format!("it must name {count} sites");
+    place.require(sites.is_empty() || sites.len() == count, "replica_sites", problem)?;
+    sites.iter().try_for_each(|name| place.site("replica_sites", name))?;
+    place.require(block.witness != Some(block.name), "witness", "it must be another server")?;
+    block.witness.map_or(Ok(()), |witness| number("witness", witness))
 }
 
 fn group(place: &Place, group: &Group) -> Checked {
@@ -414,6 +433,8 @@ fn fault(place: &Place, block: &Fault) -> Checked {
             matches!(block.kind, FaultKind::SlowDisk | FaultKind::EmptyDisk | FaultKind::OldDisk);
         place.require(!needs_disk, "kind", "a front has no disk")?;
     }
+    let is_timeless = block.kind != FaultKind::Restart || block.for_s.is_none();
+    place.require(is_timeless, "for_s", "a `restart` takes as long as it needs")?;
     for (key, given, kind, needed) in [
         ("cut_from", block.cut_from.is_some(), FaultKind::Partition, false),
         ("one_way", block.one_way, FaultKind::Partition, false),

@@ -20,6 +20,21 @@ pub struct Federation {
     pub front_cores: Option<usize>,
 }
 
+/// `[[server]]`.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Server {
+    pub name: ServerChoice,
+    /// How many vote.
+    pub replicas: Option<usize>,
+    #[serde(default)]
+    pub learners: usize,
+    /// For each voter, and then each learner.
+    #[serde(default)]
+    pub replica_sites: Vec<String>,
+    pub witness: Option<ServerChoice>,
+}
+
 /// `[network]`.
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(deny_unknown_fields, default)]

@@ -11,7 +11,7 @@ use anyhow::Context;
 use guildhall_host::{Clock, SystemClock, SystemDisk};
 use guildhall_protocol::{Card, Chain, Head, Signed, StreamId, Time};
 use guildhall_server::seed::Seed;
-use guildhall_server::{Allow, Config};
+use guildhall_server::{Allow, Placement, Config};
 use itertools::Itertools;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -202,6 +202,7 @@ impl Setup<'_> {
 
     fn config(&self, server: ServerNumber, directory: &Path) -> Config {
         let addresses = hint(self.plan, self.keys, self.addresses, server).addresses;
+        let planned = &self.plan.federation.servers[server];
         Config {
             key: self.keys.servers[server].clone(),
             name: server_name(server),
@@ -210,7 +211,7 @@ impl Setup<'_> {
             web: None,
             replica: 0,
             directory: directory.into(),
-            placement: <_>::default(),
+            placement: Placement::new(<_>::default(), (planned.voters()..planned.replicas()).collect()),
             sealed_directory: self.seals_apart.then(|| sealed_part(directory)),
             logs: Config::LOGS_DEFAULT,
             registrations: Allow::Anyone,
