@@ -15,8 +15,9 @@ One whose syncs took 500 ms kept it for 4 to 5 s, until the replica's own compar
 Both are comparisons, so a fault that all share moves nothing. The leader that is found out declines the lead for 30 s, so it cannot circle.
 A replica whose own writes took 250 ms is not handed a log back.
 
-**Results**, in simulated time (`log/tests/log/fitness.rs`): a write that meets a leader with no large packets takes under 1.2 s, and does not fail.
+**Results**, in simulated time (`log/tests/log/fitness.rs`): a write that meets a leader with no large packets takes under 1.4 s, and does not fail.
 A leader with syncs of 500 ms is replaced within 2 s, whichever replica proposes.
 
 **Wrong guesses.** At first a proposal was late after 600 ms. One sync of 900 ms then moved the lead, which a test of hiccups forbids. So it takes a second, or two slow syncs.
+A follower whose own link had just cleared then blamed its leader. So it also sends the leader a fresh probe.
 I expected the slow leader's own callers to be served throughout. Once it has handed over it must sync the new ballot, and turns them away meanwhile. They go to another replica.

@@ -51,7 +51,7 @@ pub async fn watch_proposal(replica: &Replica, route: Route, batch: &CommandBatc
         }
     }
     let size = batch.commands.iter().map(|command| command.len()).sum();
-    loop {
+    for is_first in std::iter::once(true).chain(std::iter::repeat(false)) {
         let patience = replica.state.lock().delays.stretch(STALL);
         sleep(patience).await;
         let (limit, padding) = (patience / QUICKER, bytes::Bytes::from(vec![0; size]));
@@ -61,10 +61,13 @@ pub async fn watch_proposal(replica: &Replica, route: Route, batch: &CommandBatc
         if !probes.is_empty()
             && replica.wal.longest_write(WAIT_LIMIT) < limit
             && matches!(timeout(limit, select_ok(probes)).await, Ok(Ok(_)))
+            // This replica's own link may have been the cause, and have cleared just now.
+            && !(is_first && timeout(limit, probe(route.leader)).await.is_ok())
         {
             let _complaint = Complaint(replica);
             replica.state.lock().complaints.is_held_up = true;
             std::future::pending().await
         }
     }
+    unreachable!("the rounds never end")
 }

@@ -175,9 +175,11 @@ impl Gate {
         let mut needed = BTreeSet::new();
         for Placed { position, membership } in self.memberships() {
             needed.extend(membership.electorate());
-            if self.whom == Whom::Members {
+            // A sole voter's disk may be from before the log grew, which only the config then shows.
+            let is_sole = membership.voters.len() == 1;
+            if self.whom == Whom::Members || is_sole {
                 needed.extend(membership.members.keys());
-                needed.extend(self.configured.iter().filter(|_| position.is_none()));
+                needed.extend(self.configured.iter().filter(|_| position.is_none() || is_sole));
             }
             #[cfg(feature = "planted")]
             if crate::planted::has(crate::planted::Fault::AskNoJoiner) {

@@ -40,6 +40,8 @@ pub struct Member {
     pub duty: Duty,
     /// The newest set of commands that it last said it can apply, or 0 if it has not said.
     pub command_set: u32,
+    /// It has been a voter, so its disk is empty only by a fault.
+    pub(crate) has_voted: bool,
     pub(crate) extensions: Extensions,
 }
 

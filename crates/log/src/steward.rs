@@ -40,8 +40,11 @@ pub fn next(
     let of = |number: usize| seen.get(&number).copied().unwrap_or_default();
     let planned = planned_voters(&next.members);
     // One more than an even number needs no larger majority, so it can only help, however far behind.
-    let is_fit = |seen: Seen| seen.is_ready || seen.is_heard && now.voters.len().is_multiple_of(2);
-    let may_vote = |number: &usize| planned.contains(number) && is_fit(of(*number));
+    let helps = |number: &usize| {
+        let has_voted = now.members.get(number).is_some_and(|it| it.has_voted);
+        has_voted && of(*number).is_heard && now.voters.len().is_multiple_of(2)
+    };
+    let may_vote = |it: &usize| planned.contains(it) && (of(*it).is_ready || helps(it));
     let are_in_place = planned.iter().all(|it| now.voters.contains(it) && of(*it).is_ready);
     let may_go = |number: &usize| *number != leader && now.voters.len() > 2 && of(*number).is_spare;
     let is_replaced = |number: &usize| !planned.contains(number) && are_in_place;
@@ -57,6 +60,7 @@ pub fn next(
     next.joining = learners.filter(|it| may_vote(it) || stays(it)).copied().collect();
     next.members.retain(|number, it| it.duty != Duty::Leaving || now.voters.contains(number));
     for (number, member) in &mut next.members {
+        member.has_voted |= next.voters.contains(number) || now.voters.contains(number);
         member.command_set = of(*number).command_set.unwrap_or(member.command_set);
     }
     (next != *now).then_some(next)

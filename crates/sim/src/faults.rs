@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use crate::dice::ms;
 use crate::operator::Operator;
-use crate::{Cast, Stage, slips};
+use crate::{Cast, Stage, placements, slips};
 
 const HOUR_S: i64 = 3600;
 const YEAR_S: i64 = 365 * 24 * HOUR_S;
@@ -39,6 +39,8 @@ pub enum Fault {
     OldDisk,
     EmptyDisk,
     Replace,
+    /// Replicas are added or removed, or others vote.
+    Rearrange,
     FlippedBit,
     CutOffFile,
     /// Two replicas are on disks that began empty, as when their volumes are not mounted.
@@ -77,13 +79,14 @@ pub const FAULTS: &[(Fault, u64)] = {
         (Replace, 1),
         (FlippedBit, 3),
         (CutOffFile, 2),
+        (Rearrange, 2),
     ]
 };
 
 /// What has been done to one server.
 #[derive(Default)]
 pub struct Harm {
-    backups: [Image; 3],
+    backups: [Image; placements::MACHINES_MAX],
     /// The replica that lost data, until it serves again.
     amnesiac: Option<usize>,
     /// Damage to a file may lie unnoticed for hours, so its disk counts as bad for good.
@@ -128,6 +131,7 @@ pub async fn run(cast: Arc<Cast>) {
                 inflict(&cast, operator, operator.leader().unwrap_or(replica), fault);
                 dice.pause(0..1500).await;
             }
+            Fault::Rearrange => placements::rearrange(&cast, operator),
             Fault::Amnesia => amnesia(&cast, operator).await,
             Fault::Flicker => flicker(&cast, operator).await,
             Fault::Unmounted | Fault::TrialDisk | Fault::OldCopies | Fault::OldVolume => {
@@ -140,10 +144,11 @@ pub async fn run(cast: Arc<Cast>) {
 
 async fn amnesia(cast: &Cast, operator: &Arc<Operator>) {
     let Stage { dice, world, record, .. } = &*cast.stage;
-    let Some(leader) = operator.leader().filter(|_| operator.replicas().len() == 3) else { return };
+    let count = operator.replicas().len();
+    let Some(leader) = operator.leader().filter(|_| count > 1) else { return };
     record.count("fault: Amnesia");
     let step = 1 + dice.index(2);
-    let (behind, forgetful) = ((leader + step) % 3, (leader + 2 * step) % 3);
+    let (behind, forgetful) = ((leader + step) % count, (leader + 2 * step) % count);
     world.cut(operator.node(leader).address(), operator.node(behind).address());
     dice.pause(200..1500).await;
     inflict(cast, operator, leader, Fault::Strand);
@@ -297,6 +302,7 @@ fn is_pack(path: &std::path::Path) -> bool {
 /// Ends every fault but a wrong clock, which must do no harm however long it lasts.
 pub fn mend(cast: &Cast) {
     cast.stage.world.heal();
+    cast.operators.iter().for_each(placements::mend);
     cast.fronts.iter().for_each(|front| front.mend(&cast.stage));
     for (operator, replica) in cast.replicas() {
         let node = operator.node(replica);

@@ -25,6 +25,7 @@ mod model;
 mod numbers;
 mod operator;
 mod outboxes;
+mod placements;
 mod plan;
 mod record;
 #[cfg(test)]

@@ -20,6 +20,7 @@ pub struct Operator {
     stage: Arc<Stage>,
     pub name: String,
     pub harm: Mutex<Harm>,
+    pub wish: Mutex<crate::placements::Wish>,
     /// Set if the server is dishonest.
     pub liar: Option<Liar>,
     pub key: SecretKey,
@@ -87,6 +88,7 @@ impl Operator {
             stage: stage.clone(),
             name: name.into(),
             harm: Mutex::default(),
+            wish: Mutex::default(),
             liar: adversary.map(|adversary| adversary.recruit(&key)),
             key,
             logs: stage.plan.logs,
@@ -153,7 +155,7 @@ impl Operator {
             web: None,
             replica,
             replicas: addresses,
-            placement: <_>::default(),
+            placement: self.wish.lock().placement(),
             directory: "/data".into(),
             sealed_directory: self.sealed_apart.then(|| "/sealed".into()),
             logs: self.logs,
@@ -243,6 +245,16 @@ impl Operator {
     pub fn upgrade(self: &Arc<Self>, lead: Duration) {
         *self.ahead_until.lock() = Instant::now() + lead;
         self.replicas().for_each(|replica| self.restart_gently(replica));
+    }
+
+    /// Adds machines with empty disks, which are not started.
+    pub fn grow_to(&self, count: usize) {
+        for replica in self.replicas().end..count {
+            let machine = Machine::new(&self.stage, &format!("{}{replica}:1", self.name));
+            self.machines.lock().push(machine);
+        }
+        let addresses = self.hint().addresses;
+        self.stage.plan.uplink.inspect(|uplink| self.stage.world.set_uplink(&addresses, *uplink));
     }
 
     /// Puts a new machine at a new address in the replica's place. The other replicas learn of it

@@ -63,13 +63,19 @@ pub async fn servers(cast: &Cast) -> Settled {
     };
     let trouble = || {
         let down = cast.replicas().find_map(|(operator, replica)| operator.trouble(replica));
+        let changing = cast.operators.iter().find(|it| it.wish.lock().is_outstanding);
+        let down =
+            down.or(changing.map(|it| format!("{} is still changing its replicas", it.name)));
         down.or_else(|| cast.replicas().find_map(unsettled)).or_else(|| {
-            let statuses =
-                cast.replicas().filter_map(|(operator, replica)| operator.status(replica));
-            let copies: usize = statuses.map(|status| status.groups).sum();
+            let governed = |operator: &Arc<Operator>| {
+                let statuses = operator.replicas().filter_map(|replica| operator.status(replica));
+                statuses.map(|status| status.groups).collect()
+            };
+            let counts: Vec<Vec<usize>> = cast.operators.iter().map(governed).collect();
+            let is_agreed = counts.iter().all(|it| it.iter().min() == it.iter().max());
             let groups = cast.groups.len();
-            (copies != 3 * groups)
-                .then(|| format!("replicas govern {copies} copies of {groups} groups"))
+            (!is_agreed || counts.iter().filter_map(|it| it.first()).sum::<usize>() != groups)
+                .then(|| format!("replicas govern {counts:?} of {groups} groups"))
         })
     };
     until(Rule::Live, RECOVERY, ms(100), trouble).await

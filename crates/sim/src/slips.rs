@@ -19,7 +19,7 @@ pub const SLIPS: &[(Fault, u64)] =
 /// Brings `slip` about, if the server's three disks are sound.
 pub async fn make(cast: &Cast, operator: &Arc<Operator>, one: usize, slip: Fault) {
     let Stage { dice, record, .. } = &*cast.stage;
-    if operator.replicas().len() < 3 || !serves(operator) || !operator.harm.lock().begin_slip() {
+    if operator.replicas().len() != 3 || !serves(operator) || !operator.harm.lock().begin_slip() {
         return;
     }
     let step = 1 + dice.index(2);

@@ -36,7 +36,7 @@ fn a_home_of_one_grows_with_its_accounts_and_vaults_and_then_outlives_its_first_
     std::fs::write(home.config_file(), three).unwrap();
     (0..2).for_each(|replica| home.start(replica).unwrap());
     let shown = || ada.run(&format!("status {config}"), b"").1;
-    eventually("it says that it grows", || shown().contains("is growing"));
+    eventually("it waits for the third", || shown().contains("waiting for replica 2"));
     (0..2).for_each(|replica| _ = home.stop(replica, Signal::KILL).unwrap());
     start(&mut home);
     ada.ok("send Guild grown");
@@ -46,14 +46,12 @@ fn a_home_of_one_grows_with_its_accounts_and_vaults_and_then_outlives_its_first_
     bob.ok(&format!("group create Own --server {}", home.hint));
     bob.ok("send Own kept");
 
-    // The disk from before can no longer join.
+    // The disk from before does not serve by itself, and is brought up to date.
     stop_all(&mut home, Signal::TERM);
     std::fs::remove_dir_all(&first).unwrap();
     copy_tree(&alone, &first);
-    home.start_all().unwrap();
-    eventually("it differs", || shown().contains("DIFFERS"));
-    home.stop(0, Signal::KILL).unwrap();
-    std::fs::remove_dir_all(&first).unwrap();
+    home.start(0).unwrap();
+    eventually("it waits", || shown().contains("waiting for replicas 1 and 2"));
     start(&mut home);
     assert_eq!(bob.messages("Own"), ["kept"]);
     world.user("eve").fails(&format!("register {} bob", home.hint), Kind::Refused, "handle");
@@ -64,6 +62,6 @@ fn a_home_of_one_grows_with_its_accounts_and_vaults_and_then_outlives_its_first_
     home.stop(1, Signal::KILL).unwrap();
     std::fs::remove_dir_all(home.config.directory(1)).unwrap();
     copy_tree(&alone, &home.config.directory(1));
-    let (code, _, errors) = ada.run(&format!("serve {config} --replica 1"), b"");
-    assert!(code == Kind::Local as i32 && errors.contains("only as replica 0"), "{errors}");
+    start(&mut home);
+    assert_eq!(bob.messages("Own"), ["kept"]);
 }

@@ -32,6 +32,7 @@ mod operating;
 mod operator_port;
 mod outages;
 mod pasted_phrases;
+mod placing;
 mod profiles;
 mod quotas;
 mod released;

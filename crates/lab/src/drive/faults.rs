@@ -141,9 +141,12 @@ impl Faults {
                 0
             });
             ids.truncate(planned.voters());
-            ids.rotate_left((writer + usize::from(spec.replica == ReplicaChoice::Other)) % planned.voters());
+            ids.rotate_left(
+                (writer + usize::from(spec.replica == ReplicaChoice::Other)) % planned.voters(),
+            );
             // Beside an earlier fault, the next may be down already.
-            let is_down = |id: &ReplicaId| self.cluster.ids.contains(id) && self.cluster.is_frozen(*id);
+            let is_down =
+                |id: &ReplicaId| self.cluster.ids.contains(id) && self.cluster.is_frozen(*id);
             ids = Vec::from_iter(ids.into_iter().find(|id| !is_down(id)));
         }
         let own = Vec::from_iter(ids.iter().copied().filter(|id| self.cluster.ids.contains(id)));
@@ -188,7 +191,10 @@ impl Faults {
 
     async fn strike(&self, spec: &Fault, ids: &[ReplicaId], images: &Images) -> anyhow::Result<()> {
         let cluster = &self.cluster;
-        if !matches!(spec.kind, FaultKind::Pause | FaultKind::Dark | FaultKind::Partition | FaultKind::SlowDisk) {
+        if !matches!(
+            spec.kind,
+            FaultKind::Pause | FaultKind::Dark | FaultKind::Partition | FaultKind::SlowDisk
+        ) {
             tokio::task::block_in_place(|| cluster.kill(ids));
         }
         for &id in ids {

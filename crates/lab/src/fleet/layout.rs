@@ -45,10 +45,12 @@ impl Layout {
 
     fn lay_out_site(&mut self, plan: &Plan, site: usize) -> anyhow::Result<()> {
         let servers = plan.federation.servers.iter().enumerate();
-        let is_here = |id: &ReplicaId| plan.federation.servers[id.server].site_of(id.replica) == site;
+        let is_here =
+            |id: &ReplicaId| plan.federation.servers[id.server].site_of(id.replica) == site;
         let replicas = |plan, server| replicas(plan, server).filter(is_here);
         let fronts = |server| ReplicaId::fronts(plan, server).filter(is_here);
-        let servers = servers.filter(|(it, _)| replicas(plan, *it).chain(fronts(*it)).next().is_some());
+        let servers =
+            servers.filter(|(it, _)| replicas(plan, *it).chain(fronts(*it)).next().is_some());
         let (named, mut others): (Vec<_>, Vec<_>) = servers.partition(|(_, server)| server.named);
         let mut free =
             Vec::from_iter((0..self.hosts.len()).filter(|h| self.hosts[*h].site == site));

@@ -90,7 +90,9 @@ impl Addresses {
         let servers = 0..plan.federation.servers.len();
         let extras = servers.flat_map(|server| {
             let later = 3..plan.federation.servers[server].replicas();
-            later.map(move |replica| ReplicaId { server, replica }).chain(ReplicaId::fronts(plan, server))
+            later
+                .map(move |replica| ReplicaId { server, replica })
+                .chain(ReplicaId::fronts(plan, server))
         });
         Self {
             block,

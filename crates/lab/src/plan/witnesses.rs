@@ -8,7 +8,9 @@ impl Plan {
     /// that has no other part in them, best one that no fault names and that is in another site.
     pub fn witness(&self, server: ServerNumber) -> Option<ServerNumber> {
         let (scenario, servers) = (&self.scenario, &self.federation.servers);
-        if let Some(ServerChoice::Server(witness)) = scenario.server(server).and_then(|it| it.witness) {
+        if let Some(ServerChoice::Server(witness)) =
+            scenario.server(server).and_then(|it| it.witness)
+        {
             return Some(witness);
         }
         let has_part = |family: &usize| {
@@ -17,7 +19,8 @@ impl Plan {
             groups.clone().any(|group| self.group(group).tenures.last() == Some(&server))
                 || targets.any(|it| it.targets.contains(&server))
         };
-        let standby = |family: usize| scenario.groups[family].standby().filter(|_| has_part(&family));
+        let standby =
+            |family: usize| scenario.groups[family].standby().filter(|_| has_part(&family));
         let standbys = Vec::from_iter((0..scenario.groups.len()).filter_map(standby));
         standbys.first()?;
         let is_struck = |other: ServerNumber| {

@@ -19,7 +19,8 @@ pub use traffic::{
     SlowClients, Span, Traffic,
 };
 pub use world::{
-    Clients, Federation, Group, Layout, Link, MessageBytes, Network, RouteChoice, Server, Tails, Visibility,
+    Clients, Federation, Group, Layout, Link, MessageBytes, Network, RouteChoice, Server, Tails,
+    Visibility,
 };
 
 /// No real scenario comes near this size.

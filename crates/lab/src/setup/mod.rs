@@ -11,7 +11,7 @@ use anyhow::Context;
 use guildhall_host::{Clock, SystemClock, SystemDisk};
 use guildhall_protocol::{Card, Chain, Head, Signed, StreamId, Time};
 use guildhall_server::seed::Seed;
-use guildhall_server::{Allow, Placement, Config};
+use guildhall_server::{Allow, Config, Placement};
 use itertools::Itertools;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -211,7 +211,10 @@ impl Setup<'_> {
             web: None,
             replica: 0,
             directory: directory.into(),
-            placement: Placement::new(<_>::default(), (planned.voters()..planned.replicas()).collect()),
+            placement: Placement::new(
+                <_>::default(),
+                (planned.voters()..planned.replicas()).collect(),
+            ),
             sealed_directory: self.seals_apart.then(|| sealed_part(directory)),
             logs: Config::LOGS_DEFAULT,
             registrations: Allow::Anyone,

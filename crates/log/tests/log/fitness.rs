@@ -46,7 +46,7 @@ fn a_leader_that_gets_no_large_packets_loses_the_lead_and_no_write_fails() {
             cluster.world.drop_large_requests("r0");
             let began = Instant::now();
             cluster.propose(proposer, &LARGE).await.unwrap();
-            assert!(began.elapsed() < ms(1200), "seed {seed}: {:?}", began.elapsed());
+            assert!(began.elapsed() < ms(1400), "seed {seed}: {:?}", began.elapsed());
             assert_quick_for_good(&cluster, proposer).await;
             cluster.world.heal();
             cluster.check().await;
