@@ -16,6 +16,7 @@ use crate::wire::Request;
 
 /// How long a planned stop waits for the voters to be put in order.
 const PREPARE_FOR: Duration = Duration::from_secs(2);
+const URGENT_PAUSE: Duration = Duration::from_millis(3);
 
 pub async fn run(replica: Arc<Replica>) {
     let mut leads = replica.leads.subscribe();
@@ -27,9 +28,26 @@ pub async fn run(replica: Arc<Replica>) {
             changed = change(&replica) => changed,
         };
         if has_changed.is_none() {
-            let rests = replica.state.lock().next_heartbeat_at.is_some();
-            let _ = timeout(if rests { REST } else { HEARTBEAT }, replica.review.notified()).await;
+            let _ = timeout(pause(&replica).await, replica.review.notified()).await;
         }
+    }
+}
+
+/// How long until the next look. A second fault must find the first voted out, so that is not put off.
+async fn pause(replica: &Replica) -> Duration {
+    let voters = &replica.membership().voters;
+    let (has_gone, rests) = {
+        let state = replica.state.lock();
+        let is_gone = |voter: &usize| state.followers[*voter].gone_at.is_some();
+        (voters.len() > 2 && voters.iter().any(is_gone), state.next_heartbeat_at.is_some())
+    };
+    match replica.raft().filter(|_| has_gone) {
+        Some(raft) => {
+            let _ = raft.trigger().heartbeat().await;
+            URGENT_PAUSE
+        }
+        None if rests => REST,
+        None => HEARTBEAT,
     }
 }
 

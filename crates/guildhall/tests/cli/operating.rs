@@ -93,7 +93,7 @@ fn a_replica_is_replaced_by_an_empty_one_or_an_old_backup() {
 }
 
 #[test]
-fn a_restarted_replica_waits_for_the_replacement_of_a_lost_one() {
+fn a_restarted_replica_waits_for_the_other_voter_and_not_for_a_lost_one() {
     let world = World::new();
     let mut server = world.server("ember", 3);
     let (ada, _) = world.guild(&server);
@@ -101,11 +101,15 @@ fn a_restarted_replica_waits_for_the_replacement_of_a_lost_one() {
     server.stop(2, Signal::KILL).unwrap();
     fs::remove_dir_all(server.config.directory(2)).unwrap();
     server.stop(0, Signal::TERM).unwrap();
+    server.stop(1, Signal::KILL).unwrap();
     server.start(0).unwrap();
     eventually("status names the cause", || {
         ada.fails(&status(&server), Kind::Unreachable, "not every replica")
-            .contains("waiting for replica 2")
+            .contains("waiting for replica 1")
     });
+    server.start(1).unwrap();
+    eventually("two serve", || server.is_ready().unwrap());
+    assert!(ada.fails(&status(&server), Kind::Unreachable, "not every").contains("2 (VOTED OUT"));
     server.start(2).unwrap();
     ada.ok(&format!("{} --wait 2m", status(&server)));
     assert_eq!(ada.messages("Guild"), ["kept"]);
