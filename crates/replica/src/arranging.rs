@@ -69,7 +69,8 @@ impl Replica {
         Ok(left)
     }
 
-    /// Keeps the config's members current, and gives the logs that this replica leads the first one's plan.
+    /// Keeps the config's members current, and gives the other logs the first one's plan. Every
+    /// replica does, since a log's leader may have left the first log before it heard.
     pub(crate) async fn follow_membership(self: Arc<Self>) {
         loop {
             let changes = self.shards.iter().map(|shard| Box::pin(shard.log.membership_changed()));
@@ -78,7 +79,7 @@ impl Replica {
             let plan = self.shards[0].log.committed_membership().plan();
             let lacks_plan = |shard: &&Shard| {
                 let own = shard.log.committed_membership().plan();
-                *shard.log.leads().borrow() && own.revision <= plan.revision && own != plan
+                own.revision <= plan.revision && own != plan
             };
             let lagging = self.shards.iter().filter(|_| plan.revision > 0).filter(lacks_plan);
             join_all(lagging.map(|shard| shard.log.arrange(plan.clone()))).await;

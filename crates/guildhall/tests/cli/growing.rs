@@ -36,7 +36,7 @@ fn a_home_of_one_grows_with_its_accounts_and_vaults_and_then_outlives_its_first_
     std::fs::write(home.config_file(), three).unwrap();
     (0..2).for_each(|replica| home.start(replica).unwrap());
     let shown = || ada.run(&format!("status {config}"), b"").1;
-    eventually("it waits for the third", || shown().contains("waiting for replica 2"));
+    eventually("it waits for the others", || shown().contains("starting, waiting for replica"));
     (0..2).for_each(|replica| _ = home.stop(replica, Signal::KILL).unwrap());
     start(&mut home);
     ada.ok("send Guild grown");
