@@ -51,7 +51,9 @@ impl ElectionTimer {
     /// Does what is due, and says when to look again.
     async fn look(&mut self) -> Instant {
         let (replica, now) = (self.replica.clone(), Instant::now());
-        replica.time.lock().clocks.set_alone(replica.is_sole_voter());
+        if replica.state.lock().is_caught_up() {
+            replica.time.lock().clocks.set_alone(replica.is_sole_voter());
+        }
         let (overdue_at, is_handing_over) =
             replica.update(|state| (state.overdue_at(), state.is_handing_over));
         let raft = replica.raft();

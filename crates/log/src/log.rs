@@ -238,7 +238,9 @@ impl<M: Machine> Log<M> {
     /// goes on without them. One that answers all the same is not given up.
     pub fn give_up(&self, replicas: BTreeSet<usize>) {
         let own = self.0.replica.config.replica;
-        self.0.replica.state.lock().lost = replicas.into_iter().filter(|it| *it != own).collect();
+        let state = &mut *self.0.replica.state.lock();
+        state.lost = replicas.into_iter().filter(|it| *it != own).collect();
+        state.lost_at = tokio::time::Instant::now();
     }
 
     /// Has the voters put in order and passes the lead on, so that a stop holds nobody up.

@@ -97,7 +97,7 @@ async fn pass_gate(replica: &Replica) -> bool {
             }
             Verdict::Serve => break false,
             // Nobody can refill a lone replica, so whatever its copy lacks is lost.
-            Verdict::Refill => break replica.is_sole_voter() && replica.wal.progress().is_copy,
+            Verdict::Refill => break is_sole_voter(replica) && replica.wal.progress().is_copy,
             // Asked twice, because one answer may be from before a refill and one from after.
             Verdict::Hold(replicas) if verdict == last && rename(replica, from).await => {
                 let log = replica.config.number;
@@ -139,6 +139,13 @@ async fn pass_gate(replica: &Replica) -> bool {
     }
     replica.review_strangers();
     is_loss
+}
+
+/// By all that the gate has heard. Its own log may be from before the others came.
+fn is_sole_voter(replica: &Replica) -> bool {
+    let memberships = replica.state.lock().gate.memberships();
+    memberships.iter().all(|it| it.membership.voters.iter().eq([&replica.config.replica]))
+        && !memberships.is_empty()
 }
 
 fn standings(reports: &BTreeMap<usize, Report>) -> BTreeMap<usize, Standing> {
@@ -314,8 +321,11 @@ async fn until_stuck(replica: &Replica) {
         sleep(RETRY_MAX).await;
         let now = replica.membership();
         if !is_leaderless(replica, began) {
-            // The operator's word is spent once there is a leader.
-            replica.update(|state| state.lost.retain(|_| state.contact_at.is_none()));
+            // The operator's word is spent once there has been a leader since.
+            let state = &mut *replica.state.lock();
+            if state.contact_at.is_some_and(|at| state.lost_at + timing::REST < at) {
+                state.lost.clear();
+            }
             continue;
         }
         let lost = replica.state.lock().lost.clone();

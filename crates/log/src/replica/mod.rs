@@ -141,6 +141,7 @@ impl Replica {
             hurried_until: None,
             late: <_>::default(),
             lost: <_>::default(),
+            lost_at: Instant::now(),
             trims: VecDeque::new(),
             trim_through: None,
             elections: 0,
@@ -149,7 +150,7 @@ impl Replica {
             doubt: None,
             settled: <_>::default(),
         };
-        let is_alone = wal.is_sole_voter();
+        let is_alone = wal.is_sole_voter() && config.members.len() == 1;
         Self {
             contacts: Mutex::new(Contacts::new(&config.members)),
             review: Notify::new(),

@@ -70,6 +70,7 @@ pub struct State {
     pub late: BTreeSet<usize>,
     /// The replicas that the operator has given up. That counts until there is a leader.
     pub lost: BTreeSet<usize>,
+    pub lost_at: Instant,
 }
 
 /// What is known against the leader of the present term: see `fitness`.

@@ -204,6 +204,27 @@ fn a_log_grows_from_one_to_five_and_moves_to_other_replicas_under_load() {
 }
 
 #[test]
+fn a_sole_voters_disk_from_before_the_growth_neither_serves_alone_nor_is_a_loss() {
+    run(async {
+        let cluster = running(1, 1, &[]).await;
+        sleep(seconds(1)).await;
+        let lone = cluster.node(0).disk().image().copied();
+        cluster.addresses.lock().extend(["r1".into(), "r2".into()]);
+        cluster.start_all().await;
+        cluster.until_all_vote().await;
+        cluster.write(1, 3).await;
+        cluster.kill(0);
+        cluster.node(0).disk().restore(&lone);
+        cluster.world.isolate("r0");
+        cluster.start(0).await;
+        sleep(seconds(10)).await;
+        assert!(cluster.confirm(0).await.is_err());
+        cluster.world.heal();
+        cluster.check().await;
+    });
+}
+
+#[test]
 fn if_one_of_the_last_two_is_lost_the_log_goes_on_once_the_operator_says_so() {
     for seed in 0..12 {
         run(async {
@@ -219,7 +240,7 @@ fn if_one_of_the_last_two_is_lost_the_log_goes_on_once_the_operator_says_so() {
             if seed / 4 > 0 {
                 cluster.start(2).await;
             }
-            sleep(seconds(10)).await;
+            sleep(seconds(seed % 3 * 5)).await;
             assert!(cluster.propose(kept, b"").await.is_err());
             cluster.log(kept).give_up(BTreeSet::from([lost]));
             assert_serves_within(&cluster, kept, 5000).await;
