@@ -19,3 +19,10 @@ Four or five digits with only letters, or with a capital, are listed like a look
 **Cost.** 2% of prefixes of four digits, and 0.7% of five, exit 2 with the whole id.
 
 **Open.** The second group has an expected failure in `profiles.rs`.
+
+## Local aliases do not close it
+
+A review proposed names that only the user changes. In the open story the device sends to the group that it has always called "Guild", and that still has that name. With aliases it does just the same, so they only rename the behaviour.
+They would also end two refusals that users have today, for a group that was renamed and for a name that two are known to have. So they were not built.
+
+To refuse in that story, a command must first hear from every saved group, and a dead server would then stop all commands by name. That is the argument for calling it a limit. No second reader has tried it.

@@ -99,7 +99,9 @@ export class Hall {
     this.pending = new Pending(me, group, {
       stream: (id) => {
         const stream = this.streams.get(id);
-        return stream && { name: this.nameOf(stream), timeline: stream.timeline };
+        return (
+          stream && { name: this.nameOf(stream), timeline: stream.timeline, slowS: stream.state.settings.rules.slow_s }
+        );
       },
       setAwaited: (awaited) => this.liveness.setAwaited(awaited),
     });

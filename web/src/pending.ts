@@ -19,7 +19,7 @@ import { addToOutbox } from "./unstored.js";
 
 export interface Screen {
   /** Undefined if the user is not in it. */
-  stream(id: Hash): { readonly name: string; readonly timeline: Timeline } | undefined;
+  stream(id: Hash): { readonly name: string; readonly timeline: Timeline; readonly slowS: number } | undefined;
   /** What some item still waits for, if anything: its receipt, or the tail that is to bring it. */
   setAwaited(awaited: "receipt" | "tail" | null): void;
 }
@@ -169,6 +169,8 @@ export class Pending {
   /** Its state, and the words before and after its stream's name. */
   private describe(item: Outgoing, hasMetLoss: boolean): readonly [string, string, string] {
     const [{ status, failure }, { problem }] = [item, this.outbox];
+    const slowS = failure === "SlowMode" && this.screen.stream(item.stream)?.slowS;
+    if (slowS) return ["failed", "To ", `: Slow mode is on, so wait ${count(slowS, "second")} after your last post.`];
     if (failure) return ["failed", "To ", `: ${explainFailure(failure, item.content !== null, hasMetLoss)}`];
     if (status === "Waiting")
       return problem ? ["held", "To ", `: ${explainWait(problem)}`] : ["waiting", "Sending to ", ""];

@@ -188,3 +188,16 @@ test("a restored home's list is said to be short, and a replacement reaches the 
   await sees(laptop, "#reminder", "Your key is replaced");
   await sees(phone, "#problem", "has been replaced");
 });
+
+test("a group that only the old browser had joined is listed after a replacement", async (context) => {
+  const [phone, laptop] = [await member(context, "Early"), await newcomer(context)];
+  await press(phone, "Save your recovery phrase");
+  const phrase = await save(phone);
+  await restore(laptop, phrase, "Early");
+  await join(phone, await cluster.found("Late"));
+  await say(phone, "only here");
+  await press(laptop, "Your account");
+  await press(laptop, "Your key");
+  await replace(laptop, phrase);
+  await sees(laptop, "#others", "Late");
+});

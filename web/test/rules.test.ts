@@ -1,7 +1,7 @@
 // What the page says of a stream's rules.
 
 import { test } from "node:test";
-import { cluster, member, sees } from "./stage.js";
+import { cluster, member, say, sees } from "./stage.js";
 
 test("a post that a rule refuses says why, and can be sent again once the rule is lifted", async (context) => {
   const page = await member(context, "Quiet");
@@ -13,4 +13,22 @@ test("a post that a rule refuses says why, and can be sent again once the rule i
   await cluster.owner("settings", "Quiet", "--posting", "members");
   await page.getByRole("button", { name: "Send again" }).click();
   await sees(page, ".text", "hello");
+});
+
+test("a post that slow mode refuses says how long to wait", async (context) => {
+  const page = await member(context, "Slowed");
+  await cluster.owner("settings", "Slowed", "--slow", "900s");
+  await sees(page, "body", "900 seconds between posts");
+  await say(page, "first");
+  await page.getByLabel("Message").fill("second");
+  await page.keyboard.press("Enter");
+  await sees(page, ".failed", "wait 900 seconds after your last post");
+});
+
+test("a topic that was purged is not quoted as empty", async (context) => {
+  const page = await member(context, "Unsaid");
+  const { position } = await cluster.owner("settings", "Unsaid", "--topic", "abuse");
+  await cluster.owner("purge", "Unsaid", `${position}`);
+  await page.reload();
+  await sees(page, ".timeline li", "changed the topic");
 });
