@@ -38,6 +38,8 @@ pub struct Standing {
     pub change: Option<KeyChange>,
     /// Whether the home has no later word.
     pub is_current: bool,
+    /// Whether such a word would be kept, and is on its way.
+    pub is_followed: bool,
 }
 
 impl List {
@@ -66,8 +68,10 @@ impl KeyLogs {
         for followed in self.lists_of(home) {
             let list = followed.list.lock();
             standing.change = list.changes.get(&user).copied().or(standing.change);
+            standing.is_followed |= !list.has_overflowed;
             if list.is_current && !list.has_overflowed {
-                return Standing { change: list.changes.get(&user).copied(), is_current: true };
+                let change = list.changes.get(&user).copied();
+                return Standing { change, is_current: true, is_followed: true };
             }
         }
         standing

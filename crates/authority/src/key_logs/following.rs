@@ -20,6 +20,9 @@ use crate::key_lists::{Followed, HOLD};
 const HOMES_MAX: usize = 4096;
 /// The longest wait between two calls to a home that does not answer.
 const PAUSE_MAX: Duration = Duration::from_secs(60);
+/// So that a home that answers at once and without end keeps no core busy.
+const PAGE_PAUSE: Duration = Duration::from_millis(20);
+const CHANGE_PAUSE: Duration = Duration::from_micros(50);
 const STEPS_SKIPPED: u32 = 4;
 
 impl Authority {
@@ -88,12 +91,12 @@ impl Authority {
             (list.cursor.run, list.cursor.after, list.failure) = (run, after, None);
             list.is_current |= changes.is_empty();
         }
+        let pause = PAGE_PAUSE + CHANGE_PAUSE * changes.len() as u32;
         match changes.is_empty() {
             true => timeout(HOLD + CALL_LIMIT, wait).await.ok().flatten().ok_or(false)?,
-            false => self.act_on(link.server(), changes).await,
+            false => self.act_on((link.server(), followed), changes).await,
         }
-        // A home that answers at once and without end keeps no core busy.
-        tokio::time::sleep_until(asked + Duration::from_millis(20)).await;
+        tokio::time::sleep_until(asked + pause).await;
         Ok(())
     }
 

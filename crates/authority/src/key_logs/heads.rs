@@ -49,7 +49,7 @@ impl Authority {
     ) -> Option<KeyHead> {
         let standing = self.key_logs.standing(subject.home, &subject.user);
         let is_listed = standing.change.is_some_and(|it| it.outdates(subject.keys.number));
-        if !is_listed && (standing.is_current || is_trusted) {
+        if !is_listed && (standing.is_current || is_trusted && standing.is_followed) {
             return None;
         }
         let kept = self.key_logs.kept.lock().get(&subject.user).cloned();

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::heads::Subject;
 use crate::Authority;
 use crate::certificates::kept_home;
-use crate::key_lists::KeyLogs;
+use crate::key_lists::{Followed, KeyLogs};
 
 const MEMBERS_AT_ONCE: usize = 32;
 /// In the command that begins a loss. Each of the rest is committed before its user's first request.
@@ -85,21 +85,28 @@ impl Authority {
     }
 
     /// Acts on a page of the list of `home`.
-    pub(super) async fn act_on(self: &Arc<Self>, home: PublicKey, changes: Vec<KeyChange>) {
+    pub(super) async fn act_on(
+        self: &Arc<Self>,
+        (home, followed): (PublicKey, &Followed),
+        changes: Vec<KeyChange>,
+    ) {
         let groups = self.held_groups();
         let find = move || {
-            let mut outdated = BTreeSet::new();
+            let mut outdated = BTreeMap::new();
             for group in groups.iter().filter(|it| it.homes.members_at(&home) > 0) {
                 let outdates = |change: &KeyChange| {
                     let (user, row) = roster(group)?.row_by_path(change.user)?;
                     (row.profile.home == Some(home) && change.outdates(row.keys.number))
-                        .then(|| (group.id(), *user))
+                        .then(|| ((group.id(), *user), *change))
                 };
                 outdated.extend(changes.iter().filter_map(outdates));
             }
             outdated
         };
-        let outdated = self.replica.host.threads.bulk(find).await;
+        let (outdated, changes): (BTreeSet<_>, Vec<_>) =
+            self.replica.host.threads.bulk(find).await.into_iter().unzip();
+        // Those of members are kept even if other homes have taken all the room.
+        followed.list.lock().take(&changes, false, usize::MAX);
         // A group that takes no writes must not hold up the list. The next sweep finds the rest.
         self.key_logs.due.lock().extend(&outdated);
         _ = timeout(WAIT_LIMIT, self.bring_up_to_date(outdated)).await;
@@ -115,6 +122,7 @@ impl Authority {
         stream::iter(members).for_each_concurrent(MEMBERS_AT_ONCE, one).await;
     }
 
+    /// Takes a step, and returns whether none was needed.
     async fn is_brought_up_to_date(self: &Arc<Self>, (id, user): (TenureId, PublicKey)) -> bool {
         let local = self.tenure(id);
         let Some(group) = local.glance().map(|cut| cut.group) else { return true };
@@ -132,7 +140,11 @@ impl Authority {
         }
         let Some(head) = self.news_of(&subject, true).await else { return false };
         self.key_logs.kept.lock().insert(user, head.clone());
-        takes_writes && local.take_head(user, head).await.is_ok()
+        if takes_writes {
+            _ = local.take_head(user, head).await;
+        }
+        // The next sweep sees whether that was all. A new home may not have answered.
+        false
     }
 
     /// The keys that `copy` lacks, by the homes that answer in time. A copy may be older than a replacement.

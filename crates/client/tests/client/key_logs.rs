@@ -251,6 +251,41 @@ fn a_user_with_no_home_clears_the_one_that_a_thief_has_named() {
     });
 }
 
+/// How long a newcomer's join takes, after so many of her home's users, if each message takes 40 ms.
+async fn join_time(keys: Keyring, direct: bool, earlier: u8) -> Duration {
+    let world = Federation::new(Policy::Full).await;
+    let mut clients = Vec::from_iter((0..earlier).map(|it| Keyring::generate([it + 2; 16])));
+    clients.push(keys);
+    let mut took = Duration::ZERO;
+    for (place, keys) in clients.into_iter().enumerate() {
+        let client = world.at(&world.home, keys, direct);
+        client.register(&place.to_string()).await.unwrap();
+        sleep(Duration::from_secs(15)).await;
+        world.world.set_delay(HOP, HOP);
+        let began = Instant::now();
+        client.join(&world.link, &no_tail()).await.unwrap();
+        took = began.elapsed();
+    }
+    took
+}
+
+const HOP: Duration = Duration::from_millis(40);
+
+#[test]
+fn a_join_waits_for_the_key_log_only_if_it_goes_around_a_home_that_is_not_followed_yet() {
+    for (direct, earlier) in [(false, 0), (true, 1)] {
+        let plain = guildhall_protocol::SecretKey::from_seed([9; 32]).into();
+        let [plain, bound] = [plain, eve()].map(|keys| run(join_time(keys, direct, earlier)));
+        assert!(bound <= plain + HOP, "{bound:?} against {plain:?}, direct: {direct}");
+        println!("direct {direct}, after {earlier}: {bound:?} against {plain:?}");
+    }
+    println!(
+        "cold direct: {:?}",
+        [guildhall_protocol::SecretKey::from_seed([9; 32]).into(), eve()]
+            .map(|keys| run(join_time(keys, true, 0)))
+    );
+}
+
 #[test]
 fn a_silent_home_holds_its_user_up_once_and_not_for_long() {
     run(async {
