@@ -25,7 +25,15 @@ Only the head is kept, since a later certificate or residence replaces all befor
 The list is numbered in each process's memory. A sum of digests lets a reader change replicas without reading it again, and shows a restored home's list to differ. An authority stores nothing: a start, a handoff and a loss all take the same path.
 It asks only the home that the user has named, or a home could learn who is in its groups by listing their ids.
 
-A home checks the joins that it passes on, so a first join between two servers waits for no call back. A direct join waits for one if that replica does not follow the home yet.
+A home checks the joins that it passes on, so a first join between two servers waits for no call back. A direct join waits for one if that replica does not follow the home yet. On simulated time, with 40 ms for every message and a home of one replica:
+
+| Join | A plain key | A bound id |
+|---|---|---|
+| The first through a home | 390 ms | 390 ms |
+| Direct, the home followed | 240 ms | 240 ms |
+| Direct, the first of that home | 240 ms | 320 ms |
+
+That leaves out handshakes and CPU. A bound id's join costs the authority one more signature and one multiplication, and its first key signs twice on average, in JavaScript even under Node. Neither was measured, and the lab's users have plain keys.
 
 ## An id that a thief cannot disown
 

@@ -273,17 +273,11 @@ const HOP: Duration = Duration::from_millis(40);
 
 #[test]
 fn a_join_waits_for_the_key_log_only_if_it_goes_around_a_home_that_is_not_followed_yet() {
-    for (direct, earlier) in [(false, 0), (true, 1)] {
+    for (direct, earlier, hops) in [(false, 0, 0), (true, 1, 0), (true, 0, 2)] {
         let plain = guildhall_protocol::SecretKey::from_seed([9; 32]).into();
         let [plain, bound] = [plain, eve()].map(|keys| run(join_time(keys, direct, earlier)));
-        assert!(bound <= plain + HOP, "{bound:?} against {plain:?}, direct: {direct}");
-        println!("direct {direct}, after {earlier}: {bound:?} against {plain:?}");
+        assert!(bound <= plain + HOP * hops + HOP / 2, "{bound:?} against {plain:?}, {direct}");
     }
-    println!(
-        "cold direct: {:?}",
-        [guildhall_protocol::SecretKey::from_seed([9; 32]).into(), eve()]
-            .map(|keys| run(join_time(keys, true, 0)))
-    );
 }
 
 #[test]
