@@ -51,7 +51,7 @@ async function shownCreation(tenure: number | null) {
   const forger = new Forger();
   const [group, profile] = [forger.group(), { name: "", home: null }];
   const draft = forger.wide.sign(puppet, { kind: "Create", name: "", history: "Full", profile });
-  const entry = { ...draft, deadline: 3600, annex: { ...draft.annex, turn: tenure } };
+  const entry = { ...draft, version: 4, deadline: 3600, annex: { ...draft.annex, turn: tenure } };
   const id = idOf(group.id, entry);
   forger.streams[1] = circleOf(id, 0, 3);
   await group.snapshot();

@@ -189,7 +189,9 @@ async fn join(
     // A circle's seal comes with the next snapshot, once the reader holds one of its heads.
     let next = session.group().snapshot().await?;
     let circle_seal = next.stream(plans.id()).and_then(|plans| plans.seal());
-    require(whole.seal().is_some() && circle_seal.is_some(), "ember sealed both streams")?;
+    // The group's own is below a newcomer's floor.
+    let is_sealed = whole.settings().seal.is_some() && circle_seal.is_some();
+    require(is_sealed, "ember sealed both streams")?;
     let channels = session.group().channels().await?;
     let news = channels.first().ok_or_else(|| broken("the channels are listed"))?.0;
     let page = session.group().read(news, Window::newest(10)).await?.page;
@@ -201,7 +203,7 @@ async fn join(
             "chain: {} records from the group's id to frost, each signature checked",
             chain.records().len()
         ),
-        "snapshot: signed by frost for this request's nonce, and continuing from ember's seals"
+        "snapshot: signed by frost for this request's nonce, and its circle continues from ember's seal"
             .into(),
         format!(
             "state: settings, own roster row and {} members, proven under the head",
