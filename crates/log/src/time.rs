@@ -91,9 +91,14 @@ impl SavedTime {
     /// For a source that has not kept whether the time was in doubt: it was, if a clock then said `wall`
     /// and that is a leap. Nothing shows since when, so any command may bear too early a time.
     pub fn doubt_if_behind(&mut self, wall: Duration) {
-        if wall > Duration::from_secs(self.time.into()) + LEAP_MAX {
+        if self.is_behind(wall) {
             self.doubts.since = Some(0);
         }
+    }
+
+    /// Whether `wall` is a leap ahead of it.
+    pub fn is_behind(&self, wall: Duration) -> bool {
+        wall > Duration::from_secs(self.time.into()) + LEAP_MAX
     }
 
     /// Takes in the time of an entry, which may be later than the last save.

@@ -49,6 +49,9 @@ pub struct Restore {
     /// Restore a damaged backup, without what cannot be read
     #[arg(long)]
     accept_damage: bool,
+    /// When a backup of 0.5.0 was really taken, in UTC. Only if `restore` asks
+    #[arg(long, value_name = "TIME", value_parser = super::server::time)]
+    taken: Option<u32>,
 }
 
 impl Backup {
@@ -133,7 +136,12 @@ impl Restore {
         let disk = serve::lock(directories, "stop that replica, and move its directories aside")?;
         let config = serve::server_config(&config, replica, key);
         let from = (&host, &*self.directory);
-        let restore = backup::restore(from, (disk.clone(), &config), self.accept_damage, &progress);
+        let restore = backup::restore(
+            from,
+            (disk.clone(), &config),
+            (self.accept_damage, self.taken),
+            &progress,
+        );
         let summary = showing(output, "checked and copied", &progress, restore).await?;
         check_in_place(&disk)?;
         report(output, &host, &format!("Restored replica {replica}"), &summary);
@@ -222,6 +230,13 @@ impl From<BackupError> for Failure {
                 return Self::new(Kind::Unreachable, error).next(
                     "see `guildhall status`; an earlier backup in that directory is still whole",
                 );
+            }
+            BackupError::Undated { time } => {
+                return Self::usage(&error).next(format_args!(
+                    "if it was taken at its date and copied since, repeat this with --taken {}; \
+                     otherwise give the time at which it was taken",
+                    output::timestamp(time)
+                ));
             }
             BackupError::Absent(_) => "name the directory that `guildhall backup` wrote",
             BackupError::Partial(_) => "finish it with `guildhall backup`, or use another backup",

@@ -77,7 +77,7 @@ pub struct Recipient {
     taker: Cell<usize>,
 }
 
-fn time(text: &str) -> Result<Time, &'static str> {
+pub(super) fn time(text: &str) -> Result<Time, &'static str> {
     let since_epoch = humantime::parse_rfc3339_weak(text.trim()).ok().and_then(|time| {
         time.duration_since(std::time::UNIX_EPOCH).ok()?.as_secs().try_into().ok()
     });

@@ -88,6 +88,11 @@ pub enum BackupError {
     PartlyDamaged(Box<Damage>),
     #[error("the backup is foreign: {} is of {whose}", path.display())]
     Foreign { path: PathBuf, whose: String },
+    /// Its messages would be purged early if that `time` was behind, and late if it is wrongly taken to be.
+    #[error(
+        "this backup of 0.5.0 is dated earlier than its files, so the age of its messages is not known"
+    )]
+    Undated { time: u32 },
     #[error("{} was written by a later release", .0.display())]
     Newer(PathBuf),
     /// To follow the server would destroy what only the backup has.

@@ -26,11 +26,11 @@ const HARMLESS: [&str; 2] = ["lock", "lost+found"];
 
 /// Checks the backup in `directory` of the host's disk, and then writes the replica of `config` to
 /// `disk`. Its directories must be empty, or hold a restore that was cut short. With `accepts_damage`,
-/// whatever cannot be read is left out.
+/// whatever cannot be read is left out. `taken` answers [`BackupError::Undated`].
 pub async fn restore(
     (host, directory): (&Host, &Path),
     (disk, config): (Arc<dyn Disk>, &Config),
-    accepts_damage: bool,
+    (accepts_damage, taken): (bool, Option<u32>),
     progress: &Arc<Progress>,
 ) -> Result<Summary, BackupError> {
     let is_repeated = config.has_unfinished_restore(&*disk);
@@ -50,6 +50,9 @@ pub async fn restore(
     let check = async {
         let owner = Some((config.key.public(), config.logs));
         let (parts, summary) = read(host, directory, owner, progress).await?;
+        for part in parts.iter().filter(|part| part.label.is_some()) {
+            saved_time(&*host.disk, part, taken)?;
+        }
         match summary.damage.has_cost() && !accepts_damage {
             true => Err(BackupError::PartlyDamaged(summary.damage.into())),
             false => Ok((parts, summary)),
@@ -64,20 +67,24 @@ pub async fn restore(
         let (part, first, progress) = (part.clone(), first.clone(), progress.clone());
         let (source, disk, config) = (host.disk.clone(), disk.clone(), config.clone());
         progress.expect(part.commits());
-        host.threads.bulk(move || lay_out((&*source, &part, &first), disk, &config, &progress))
+        host.threads
+            .bulk(move || lay_out((&*source, &part, &first), taken, disk, &config, &progress))
     };
     join_all(parts.iter().map(lay_out)).await.into_iter().collect::<Result<(), _>>()?;
     unmark().map(|()| summary)
 }
 
-/// A label of the first version does not say whether its time was in doubt. The time of its manifest
-/// does, unless a copy has lost that. Texts are then purged late, since a purge cannot be undone.
-fn saved_time(disk: &dyn Disk, part: &Part) -> Result<SavedTime, BackupError> {
+/// A label of the first version does not say whether its time was in doubt. It was not if its manifest
+/// is of that time. A later one may have been copied, which only the operator can tell.
+fn saved_time(disk: &dyn Disk, part: &Part, taken: Option<u32>) -> Result<SavedTime, BackupError> {
     let label = part.label()?;
     let mut time = label.time.clone();
     if label.is_single {
         let stat = disk.open(&part.path.join(MANIFEST)).and_then(|file| file.stat());
-        time.doubt_if_behind(stat.ok().and_then(|it| it.written).unwrap_or(Duration::MAX));
+        if time.is_behind(stat.ok().and_then(|it| it.written).unwrap_or(Duration::MAX)) {
+            let taken = taken.ok_or(BackupError::Undated { time: time.time })?;
+            time.doubt_if_behind(Duration::from_secs(taken.into()));
+        }
     }
     Ok(time)
 }
@@ -85,12 +92,13 @@ fn saved_time(disk: &dyn Disk, part: &Part) -> Result<SavedTime, BackupError> {
 /// `first` is the first log that is not lost, and lends its label to one that is. Blocks.
 fn lay_out(
     (source, part, first): (&dyn Disk, &Part, &Part),
+    taken: Option<u32>,
     disk: Arc<dyn Disk>,
     config: &Config,
     progress: &Progress,
 ) -> Result<(), BackupError> {
     let labelled = if part.label.is_some() { part } else { first };
-    let (label, time) = (labelled.label()?, saved_time(source, labelled)?);
+    let (label, time) = (labelled.label()?, saved_time(source, labelled, taken)?);
     let (settings, [current, sealed]) =
         (config.log_settings(part.log), config.store_directories(part.log));
     let failed = BackupError::disk(&config.directory);

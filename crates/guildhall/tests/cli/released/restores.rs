@@ -32,8 +32,12 @@ fn upgraded<const N: usize>(world: &World, names: [&str; N]) -> [LocalServer; N]
 }
 
 fn restore_and_reopen(world: &World, server: &mut LocalServer, backup: &str) {
-    let (operator, config) = (world.user("op"), config(server));
     destroy(server);
+    restore_on_empty_disks(world, server, backup);
+}
+
+fn restore_on_empty_disks(world: &World, server: &mut LocalServer, backup: &str) {
+    let (operator, config) = (world.user("op"), config(server));
     operator.ok(&format!("restore {backup} {config} --replica 1"));
     start(server);
     confirm_time(world, server);
@@ -57,7 +61,7 @@ fn a_restore_under_the_release_does_not_pass_for_a_rollback() {
 
 /// Whether the message in `backup`, which is dated 2025, outlasts a retention of a week.
 fn keeps_message(world: &World, server: &mut LocalServer, backup: &str) -> bool {
-    restore_and_reopen(world, server, backup);
+    restore_on_empty_disks(world, server, backup);
     let ada = world.user("ada");
     ada.ok(&format!("group show Guild --server {}", server.hint));
     ada.ok("settings Guild --retention 7d");
@@ -77,12 +81,17 @@ fn messages_in_a_backup_of_the_release_age_by_their_dates_unless_its_time_was_in
         for path in files(&world.path().join("backups")).keys().filter(|_| was_in_doubt) {
             File::open(path).unwrap().set_modified(SystemTime::now()).unwrap();
         }
-        assert_eq!(keeps_message(&world, &mut ember, "backups/ember"), was_in_doubt);
+        let now = humantime::format_rfc3339_seconds(SystemTime::now());
+        destroy(&mut ember);
+        let word = if was_in_doubt { format!(" --taken {now}") } else { String::new() };
+        assert_eq!(
+            keeps_message(&world, &mut ember, &format!("backups/ember{word}")),
+            was_in_doubt
+        );
     }
 }
 
 #[test]
-#[should_panic(expected = "K1450: the message has outlived its retention")]
 fn messages_in_a_backup_of_the_release_that_was_copied_without_its_times_expire_on_time() {
     let world = World::new();
     let [mut ember] = upgraded(&world, ["ember"]);
@@ -94,8 +103,13 @@ fn messages_in_a_backup_of_the_release_that_was_copied_without_its_times_expire_
             .unwrap()
             .success()
     );
-    let is_kept = keeps_message(&world, &mut ember, "copies/ember");
-    assert!(!is_kept, "K1450: the message has outlived its retention");
+    destroy(&mut ember);
+    let restore = format!("restore copies/ember {} --replica 1", config(&ember));
+    let (code, _, asked) = world.user("op").run(&restore, b"");
+    assert_eq!(code, guildhall::failure::Kind::Usage as i32, "{asked}");
+    let (_, word) = asked.split_once("--taken ").unwrap();
+    let backup = format!("copies/ember --taken {}", word.split(';').next().unwrap());
+    assert!(!keeps_message(&world, &mut ember, &backup));
 }
 
 #[test]

@@ -47,7 +47,7 @@ impl Keeper {
         let (disk, config) = (site.node(replica).disk().mount(), site.config.clone());
         let (host, config) = (self.host(), Config { replica, ..config });
         let from = (&host, Path::new(DIRECTORY));
-        backup::restore(from, (disk, &config), accepts_damage, &Arc::default()).await
+        backup::restore(from, (disk, &config), (accepts_damage, None), &Arc::default()).await
     }
 
     /// Destroys the server, lays the backup out on `replicas`, and starts all of it.
