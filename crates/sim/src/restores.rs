@@ -8,6 +8,7 @@
 
 mod hostile_source;
 mod partitions;
+mod rollbacks;
 mod standbys;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -38,6 +39,7 @@ pub enum Rounds {
     Restores,
     Standbys,
     Partitions,
+    Rollbacks,
 }
 
 struct Run {
@@ -68,7 +70,7 @@ pub async fn simulate(seed: u64, rounds: Rounds, has_bots: bool) -> Report {
     let plan = match rounds {
         Rounds::Restores => plan,
         Rounds::Standbys => standbys::plan(&dice, plan),
-        Rounds::Partitions => Plan { authorities: 3, ..plan },
+        Rounds::Partitions | Rounds::Rollbacks => Plan { authorities: 3, ..plan },
     };
     let mut cast = Cast::new(&Stage::new(dice, plan));
     cast.populate().await.expect("nothing has failed yet");
@@ -128,6 +130,10 @@ impl Run {
             }
             if self.rounds == Rounds::Partitions {
                 self.partition_round(&handles).await;
+                continue;
+            }
+            if self.rounds == Rounds::Rollbacks {
+                self.rollback_round(&handles[0]).await;
                 continue;
             }
             if backups.is_empty() || dice.one_in(2) {
@@ -203,7 +209,7 @@ impl Run {
     }
 
     async fn restore(&self, backup: &Image, former: Option<Group>) {
-        let (cast, Stage { dice, record, .. }) = (&self.cast, &*self.cast.stage);
+        let Stage { dice, record, .. } = &*self.cast.stage;
         let old = self.site();
         let is_twin = dice.one_in(3);
         if is_twin {
@@ -231,10 +237,15 @@ impl Run {
                 _ => {}
             }
         }
+        self.reopen_amid_faults(&site).await;
+    }
+
+    async fn reopen_amid_faults(&self, site: &Arc<Operator>) {
+        let (cast, Stage { dice, record, .. }) = (&self.cast, &*self.cast.stage);
         loop {
             let strike = async {
                 dice.pause(0..150).await;
-                let victim = dice.pick(&[&site, &site, cast.home()]);
+                let victim = dice.pick(&[site, site, cast.home()]);
                 use Fault::*;
                 let fault = dice.pick(&[Restart, PowerLoss, Blackout, CutServers, Pause]);
                 if dice.one_in(2) {
@@ -249,7 +260,7 @@ impl Run {
             };
             futures::future::join(strike, timeout(seconds(30), reopen)).await.1.ok();
             cast.stage.world.heal();
-            for server in [&site, cast.home()] {
+            for server in [site, cast.home()] {
                 server.replicas().for_each(|replica| server.node(replica).resume());
             }
             dice.pause(0..1000).await;

@@ -55,6 +55,7 @@ async fn simulate(seed: u64, focus: Option<&str>) -> Report {
     match focus {
         Some("Restores") => return restores::simulate(seed, Rounds::Restores, false).await,
         Some("Standbys") => return restores::simulate(seed, Rounds::Standbys, false).await,
+        Some("Rollbacks") => return restores::simulate(seed, Rounds::Rollbacks, false).await,
         Some("Partitions") => return restores::simulate(seed, Rounds::Partitions, false).await,
         _ => {}
     }

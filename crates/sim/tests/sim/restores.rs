@@ -52,3 +52,15 @@ fn one_server_governs_after_a_partition_in_which_the_owner_has_acted_on_both_sid
     }
     assert_struck_in(&coverage, ["an order", "a rescue", "a settlement"]);
 }
+
+#[test]
+fn a_named_witness_shows_disks_from_before_a_start_before_any_position_is_used_twice() {
+    let mut coverage = Coverage::new();
+    sweep(0..4, Some("Rollbacks"), 1, |seed, report| {
+        assert_eq!(report.violations, [], "seed {seed}");
+        coverage.extend(report.coverage);
+    });
+    for name in ["rollback: held", "rollback: a power cut within the start"] {
+        assert!(coverage.contains_key(name), "{name}");
+    }
+}
