@@ -26,3 +26,8 @@ Not timed. After a start of all replicas: two calls to the witness and a commit 
 ## What stays
 
 A rollback of under 13 s within one run shows to no witness. A copy from before a server first reached any witness asks only the one that its configuration names.
+
+## What the simulation found
+
+`--focus Rollbacks` failed 3 of its first 10 seeds. A member's head stopped the group before the witness was back, the operator reopened it, and the witness then held it again for the same rollback.
+A reopening now waits for the start's record too, unless the operator risks a fork.

@@ -264,7 +264,9 @@ impl Run {
                 server.replicas().for_each(|replica| server.node(replica).resume());
             }
             dice.pause(0..1000).await;
-            match site.reopen(0).await.as_deref() {
+            let outcomes = site.reopen(0).await;
+            tracing::info!("`server reopen` says {outcomes:?}");
+            match outcomes.as_deref() {
                 Some([] | [Reopening::Reopened { .. }]) => {
                     return record.count("restore: reopened");
                 }

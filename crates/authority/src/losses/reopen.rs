@@ -104,6 +104,10 @@ impl Run<'_> {
         if self.filed_loss(group).is_none() {
             // A rescue asks the others while it waits.
             if !self.grounds(group, basis)?.is_ok_and(|it| it.is_rescue()) {
+                // The named witness may yet show a rollback, which would hold the group again.
+                if self.risk == Risk::None && authority.check_recorded().await.is_err() {
+                    return Some(Reopening::NoAnswer);
+                }
                 authority.tenure(stopped()?.id()).hear_witnesses().await;
                 is_answered = self.others.ask(&*stopped()?, &*replica.known(group)?).await;
             }
