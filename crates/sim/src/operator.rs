@@ -167,6 +167,15 @@ impl Operator {
         }
     }
 
+    /// Takes the step that `status` names for groups that wait, if any do.
+    pub async fn confirm_silence(&self) {
+        for server in self.replicas().filter_map(|replica| self.server(replica)) {
+            if !server.status().unwitnessed_groups.is_empty() {
+                let _ = tokio::time::timeout(ms(30_000), server.confirm_silence()).await;
+            }
+        }
+    }
+
     /// Changes the config, which running replicas read again.
     pub fn name_witness(&self, witness: Option<&Self>) {
         *self.witness.lock() = witness.map(Self::hint);

@@ -35,14 +35,16 @@ impl Run {
             .map(|(site, name)| self.owners_device(site, name));
         // Two people who were each given the group could settle two groups.
         let passes_near = dice.one_in(2);
-        // The near side's operator then says to go on without a lease.
-        let is_waived = dice.one_in(2);
+        // Orders that need a lease make a second branch only if the near side's operator says to go on without.
+        let is_waived = !dice.one_in(3);
+        if is_waived {
+            self.split(&[&authority, third]);
+            sleep(seconds(20)).await;
+            authority.confirm_silence().await;
+        }
         let give_near = async {
-            if is_waived {
-                sleep(seconds(20)).await;
-                let confirm = async { authority.server(0)?.confirm_silence().await.ok() };
-                timeout(seconds(30), confirm).await.ok();
-            }
+            // Members would carry an earlier order to the standby while its rescue waits for the lease.
+            dice.pause(if is_waived { 11_000..15_000 } else { 0..1 }).await;
             for _ in 0..=dice.index(3) {
                 use Order::*;
                 let orders = [Handoff, Handoff, Renewal, Amendment, OtherStandby, Pass];

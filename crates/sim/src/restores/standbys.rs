@@ -210,6 +210,8 @@ impl Run {
     async fn rescue_or_risk(&self, standby: &Operator) -> (Tenure, bool) {
         let (hint, refusals) = (&standby.hint(), &AtomicU32::new(0));
         let rescue = |owner: Group| async move {
+            // Its own witness may be the lost server, for which it waits if it has restarted.
+            standby.confirm_silence().await;
             if refusals.load(Relaxed) >= 2 {
                 self.cast.stage.record.count("standby: a rescue risks a fork");
                 return Ok((owner.rescue_risking_fork(Some(hint)).await?, true));
