@@ -1,5 +1,6 @@
 //! What a rescue takes out of a run's record, and what it cost.
 
+use guildhall_judge::Rule;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::plan::{Plan, micros};
@@ -19,6 +20,22 @@ pub fn apply(plan: &Plan, starting: &[StartingStream], record: &mut Record) -> O
     let group_of = |stream| plan.stream(stream).group;
     let lost = record.answers.apply_losses(starting, group_of, &ordered);
 
+    for rescue in &rescues {
+        let is_late = |write: &&Write| {
+            group_of(write.stream) == rescue.group
+                && write.receipt().is_some_and(|it| it.tenure <= rescue.tenure)
+                && write.sent > rescue.ended + record.answers.skew
+        };
+        let complaint = |write: &Write| Complaint {
+            rule: Rule::Authority,
+            reader: write.author,
+            group: rescue.group,
+            at: write.answered,
+            text: "the old server confirmed a write that was sent after the rescue".into(),
+        };
+        let complaints = Vec::from_iter(lost.iter().filter(is_late).map(complaint));
+        record.answers.complaints.extend(complaints);
+    }
     rescues.iter().for_each(|rescue| excuse_visits(plan, record, rescue, &lost));
 
     let snapshots = &record.answers.lost_snapshots;

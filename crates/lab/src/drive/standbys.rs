@@ -19,7 +19,7 @@ const GROUPS_AT_ONCE: usize = 16;
 /// A first copy that takes longer is taken to be stuck.
 const COPY_LIMIT: Micros = 3600 * SECOND;
 
-/// Has the owner of each of this machine's groups name its standby, and waits until that has caught up.
+/// Has the owner of each of this machine's groups name its standby, and sign a rescue ahead once that has caught up.
 pub async fn name_all(world: &Arc<World>) -> anyhow::Result<()> {
     let groups =
         (0..world.plan.groups.len() as GroupNumber).filter(|it| world.share.has_group(*it));
@@ -38,7 +38,7 @@ async fn name(world: &Arc<World>, group: GroupNumber) -> Result<(), Error> {
     while world.retrying(|| owner.group.standby()).await?.is_none_or(|it| it.lag.is_none()) {
         world.pause().await;
     }
-    Ok(())
+    world.retrying(|| owner.group.sign_rescue_ahead()).await
 }
 
 impl World {

@@ -83,6 +83,25 @@ fn rescue(history: &mut History) {
 }
 
 #[test]
+fn a_rescue_excuses_no_receipt_that_the_old_server_gives_after_it() {
+    let lost_at = |at_s| {
+        move |history: &mut History| {
+            history.write(GROUPWIDE, at_s, Motive::Control, Fact::Remove(JOINER));
+            history.record.answers.final_streams[0].slots.pop();
+            let crate::record::Answer::Saved(receipt) =
+                &mut history.record.answers.writes.last_mut().unwrap().answer
+            else {
+                panic!()
+            };
+            receipt.tenure = 0;
+            rescue(history);
+        }
+    };
+    plant(&[], lost_at(11.0));
+    plant(&[Authority], lost_at(15.0));
+}
+
+#[test]
 fn a_lost_ban_excuses_refusals_while_it_stood_and_a_return_after_the_rescue() {
     let comes = |fact: fn(_) -> Fact, purpose, scheduled_s, outcome| {
         move |history: &mut History| {
