@@ -11,7 +11,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use guildhall_flow::{RETRY_MAX, SWEEP_PERIOD, UPKEEP_PERIOD, WAIT_LIMIT};
 use guildhall_host::Lane;
-use guildhall_machine::{Command, Group, Outcome, Witnesses};
+use guildhall_machine::{Command, Group, Outcome, Witnesses, process_of};
 use guildhall_protocol::limits::WITNESSED_RUNS_MAX;
 use guildhall_protocol::{Hint, Problem, PublicKey, Signed, Tick};
 use guildhall_replica::peer::{PeerFrame, PeerRequest, ReplicaRequest, ask_replica};
@@ -127,6 +127,15 @@ impl Authority {
             recording.handle(if first.view().ticks.is_held() { Event::Held } else { Event::Done });
         }
         Some(())
+    }
+
+    /// Has the witness store a tick from after a handoff's release, so that disks from before it show.
+    pub(crate) fn record_release(self: &Arc<Self>) {
+        let (authority, process) = (self.clone(), process_of(&self.replica.shards[0].state.salt()));
+        if self.has_run_witnesses() {
+            let run = u64::from_le_bytes(process);
+            self.replica.spawn(async move { _ = authority.record(run).await });
+        }
     }
 
     async fn list_witnesses(&self, old: Witnesses, new: Witnesses) -> Option<()> {

@@ -389,6 +389,9 @@ impl Driver {
         let command =
             Command::Source { tenure: self.local.id, attempt: self.number, step: proposed };
         self.local.shard().propose(&command).await.map_err(again)?;
+        if step == Step::Release {
+            self.local.authority.record_release();
+        }
         if step == Step::Accepted {
             self.courier.patience.note_progress();
         }

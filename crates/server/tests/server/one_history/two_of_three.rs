@@ -146,6 +146,25 @@ fn a_server_with_no_third_is_not_rescued_from_while_it_may_sign() {
     });
 }
 
+/// K61
+#[test]
+fn a_source_that_goes_back_to_just_before_its_handoff_is_told_so_by_its_witness() {
+    run(async {
+        let config = Config { witness: Some(config("witness", 1).hint()), ..config("first", 3) };
+        let scene = Scene::configured(1, config, Policy::Full).await;
+        let (_witness, second) = (scene.home("witness").await, scene.site("second").await);
+        let absent = scene.member().await;
+        // Just after a tick, so that the next comes too late.
+        sleep(seconds(21)).await;
+        let disks = scene.first.back_up();
+        scene.owner.hand_off(&second.hint()).await.unwrap();
+        sleep(ms(100)).await;
+        part(&scene, &scene.first, &second);
+        scene.first.restore(&disks).await;
+        assert!(absent.group.send_text(scene.stream, "late").await.is_err());
+    });
+}
+
 #[test]
 fn a_dead_standby_and_a_strangers_dead_home_stop_nothing() {
     run(async {
