@@ -41,3 +41,17 @@ One thing that the first model did not need: its restored server hears the other
 - A handoff's target that reaches neither the standby nor the witness does not serve.
 - `group reopen --server` at a handoff's target no longer waits for the source's lease. It was never fenced in a group with no standby. With one, the source now stops a lease after the standby has heard.
 - Homes hear of a rescue when it serves, and not 12 s before.
+- While only the authority has been upgraded, a standby of 0.6.0 rescues by its old rules, and the authority has no lease. A tester, a model, showed a lost receipt so (K1770). 0.6.0 had the same gap beside any other release.
+
+## Measured
+
+One run each, with the debug build, on a machine that eight others were using.
+
+| | Result |
+|---|---|
+| The home that returns after a rescue | 0 of 197 confirmed messages lost |
+| One group, signed ahead, by the standby's operator | A join got in 12 s after the loss |
+| 8,000 groups, by one command | 7,997 in 22 s, of which 12 are the lease. Three were refused as unfenced, probably since no member had a third home: no witness was named. |
+| 8,000 idle groups with a standby | 1.6 cores over six replicas, and 1.7 MB/s. The feeds still send each group a cut every 10 s. |
+
+The script of the second row was adapted in that the server names a witness, the owner signs ahead, and the operator runs `server reopen --from`.

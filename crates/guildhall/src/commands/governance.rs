@@ -181,7 +181,7 @@ async fn hand_off(
         }
         Error::HandoffFailed(HandoffOutcome::Clocks(fault)) => Failure::from(error).next(match fault {
             ClockFault::SourceUnconfirmed | ClockFault::TargetUnconfirmed => {
-                "ask that server's operator to set its clocks right, or to run `guildhall server confirm-time`"
+                "ask that server's operator to set its clocks right, or to run `guildhall server confirm time`"
             }
             ClockFault::TargetAhead(_) | ClockFault::TargetBehind(_) => {
                 "ask the operators to compare the times in `guildhall status`, and to set the wrong clocks right"

@@ -30,16 +30,11 @@ pub enum ServerCommand {
     },
     /// Give a running server the replicas that its config lists: add, remove or move any
     Replicas(super::replicas::Replicas),
-    /// Have a running server believe its clocks, after a leap or a long outage
-    ConfirmTime(ConfirmTime),
-    /// Have groups go on without their silent witnesses. Only if no disk went back, and none was rescued
-    ConfirmSilence(Recipient),
-    /// Have a server start on copied directories. Only if each has all that its replica last held
-    ConfirmCopies(Recipient),
-    /// Have empty disks begin a new server. Only if it has never run
-    Begin(Recipient),
-    /// Have a server go on from its one disk, and hold its groups. Only if the other two are lost
-    ConfirmLoss(Recipient),
+    /// End a wait with your word. `guildhall status` says which is asked for
+    #[command(subcommand)]
+    Confirm(Confirm),
+    #[command(flatten)]
+    Former(Former),
     /// Make a stopped replica's damaged files open again, and say what is lost. Only for a last disk
     Salvage(super::salvage::Salvage),
     /// Have the groups that a restored server holds go on. What its copy lacks is declared lost
@@ -48,6 +43,62 @@ pub enum ServerCommand {
     Retire(super::retire::Retire),
     /// Erase a stopped copy of a group that has gone on, with any commits that only it has
     Drop(super::retire::Drop),
+}
+
+#[derive(clap::Subcommand)]
+pub enum Confirm {
+    /// Empty disks begin a new server. Only if it has never run
+    New(Recipient),
+    /// It starts on copied directories. Only if each has all that its replica last held
+    Copies(Recipient),
+    /// It goes on from its one disk, and holds its groups. Only if the others are lost
+    Loss(Recipient),
+    /// It believes its clocks, after a leap or a long outage
+    Time(ConfirmTime),
+    /// Its groups go on without their silent witnesses. If a disk went back or one was rescued, they then have two histories
+    Silence(Recipient),
+}
+
+/// The names that those had up to release 0.6.0, for scripts.
+#[derive(clap::Subcommand)]
+pub enum Former {
+    #[command(hide = true)]
+    Begin(Recipient),
+    #[command(hide = true)]
+    ConfirmCopies(Recipient),
+    #[command(hide = true)]
+    ConfirmLoss(Recipient),
+    #[command(hide = true)]
+    ConfirmTime(ConfirmTime),
+    #[command(hide = true)]
+    ConfirmSilence(Recipient),
+}
+
+impl From<Former> for Confirm {
+    fn from(former: Former) -> Self {
+        match former {
+            Former::Begin(it) => Self::New(it),
+            Former::ConfirmCopies(it) => Self::Copies(it),
+            Former::ConfirmLoss(it) => Self::Loss(it),
+            Former::ConfirmTime(it) => Self::Time(it),
+            Former::ConfirmSilence(it) => Self::Silence(it),
+        }
+    }
+}
+
+impl Confirm {
+    fn run(self, output: Output) -> Outcome {
+        let (matter, recipient) = match self {
+            Self::Time(ConfirmTime { time, recipient }) => {
+                return recipient.tell(Matter::Time, time, output);
+            }
+            Self::New(it) => (Matter::Disks(Doubt::New), it),
+            Self::Copies(it) => (Matter::Disks(Doubt::Copies), it),
+            Self::Loss(it) => (Matter::Disks(Doubt::Loss), it),
+            Self::Silence(it) => (Matter::Silence, it),
+        };
+        recipient.tell(matter, SystemClock.wall().as_secs() as Time, output)
+    }
 }
 
 #[derive(clap::Args)]
@@ -122,15 +173,8 @@ impl ServerCommand {
     pub fn run(self, output: Output) -> Outcome {
         match self {
             Self::Init(init) => init.run(output),
-            Self::ConfirmTime(ConfirmTime { time, recipient }) => {
-                recipient.tell(Matter::Time, time, output)
-            }
-            Self::ConfirmSilence(recipient) => {
-                recipient.tell(Matter::Silence, SystemClock.wall().as_secs() as Time, output)
-            }
-            Self::ConfirmCopies(recipient) => recipient.settle(Doubt::Copies, output),
-            Self::Begin(recipient) => recipient.settle(Doubt::New, output),
-            Self::ConfirmLoss(recipient) => recipient.settle(Doubt::Loss, output),
+            Self::Confirm(confirm) => confirm.run(output),
+            Self::Former(former) => Confirm::from(former).run(output),
             Self::Replicas(replicas) => replicas.run(output),
             Self::Salvage(salvage) => salvage.run(output),
             Self::Reopen(reopen) => reopen.run(output),
@@ -146,10 +190,6 @@ impl ServerCommand {
 }
 
 impl Recipient {
-    fn settle(self, doubt: Doubt, output: Output) -> Outcome {
-        self.tell(Matter::Disks(doubt), SystemClock.wall().as_secs() as Time, output)
-    }
-
     fn tell(self, matter: Matter, time: Time, output: Output) -> Outcome {
         let (done, refused, next) = match matter {
             Matter::Time => (

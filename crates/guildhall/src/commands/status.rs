@@ -177,10 +177,9 @@ fn describe(status: &Status) -> Vec<String> {
             .map(|group| format!("  GROUP {group} IS DISPUTED: its chain has a rival branch")),
     );
     lines.extend(
-        status
-            .unwitnessed_groups
-            .iter()
-            .map(|group| format!("  GROUP {group} WAITS: none of its witnesses answers")),
+        status.unwitnessed_groups.iter().map(|group| {
+            format!("  GROUP {group} WAITS: no server answers that could let it sign")
+        }),
     );
     lines.extend(status.stranded_groups.iter().map(|group| {
         format!("  GROUP {group} IS STRANDED: it was released to a server that has not begun, or no longer answers")
@@ -285,16 +284,16 @@ fn describe_doubt(log: &guildhall_log::Status) -> Option<String> {
         Doubt::Copies => {
             "  COPIES NOT CONFIRMED: a copy or an earlier state of a disk may lack later commits. If the latest \
              files exist, start on those. If each copy has all that its replica held when it last served, as after \
-             a move, run `guildhall server confirm-copies`. Otherwise keep the newest directory and move the other \
+             a move, run `guildhall server confirm copies`. Otherwise keep the newest directory and move the other \
              two aside, which holds the groups."
         }
         Doubt::New => {
             "  EVERY DISK IS EMPTY: if this server has run before, mount its volumes and restart it. If it is new, \
-             run `guildhall server begin`."
+             run `guildhall server confirm new`."
         }
         Doubt::Loss => {
             "  TWO DISKS ARE EMPTY: if their volumes exist, mount them and restart those replicas. If both are lost, \
-             run `guildhall server confirm-loss`, which holds the groups."
+             run `guildhall server confirm loss`, which holds the groups."
         }
     };
     Some(advice.into())
@@ -309,7 +308,7 @@ fn describe_leap(log: &guildhall_log::Status) -> Option<String> {
     let wait = log.leap_wait_s.map(|wait_s| format!(" for {wait_s} s more")).unwrap_or_default();
     Some(format!(
         "  TIME NOT CONFIRMED: {doubt}{wait}. Set them right, or if that is the time, run `guildhall server \
-         confirm-time {claimed}`"
+         confirm time {claimed}`"
     ))
 }
 
@@ -319,7 +318,7 @@ fn describe_outage(status: &Status) -> Option<String> {
     (minutes > 0 && status.groups > 0).then(|| {
         format!(
             "  purges of older messages are up to {minutes} minutes late, since nobody has confirmed how \
-             long the server was stopped. If it is {now}, run `guildhall server confirm-time {now}`"
+             long the server was stopped. If it is {now}, run `guildhall server confirm time {now}`"
         )
     })
 }

@@ -71,8 +71,8 @@ pub fn of_server<E>(answers: &[Result<Status, E>]) -> Outcome {
         ),
         (
             any(|it| !it.unwitnessed_groups.is_empty()),
-            "groups are not served until one of their witnesses answers",
-            "mend the link; if those servers are gone, no disk went back and no group was rescued: guildhall server confirm-silence",
+            "groups are not served until a witness, or their standby, answers",
+            "mend the link; if those servers are gone, no disk went back and no group was rescued: guildhall server confirm silence (formerly confirm-silence)",
         ),
         (
             any(|it| !it.stranded_groups.is_empty()),

@@ -38,7 +38,9 @@ fn unmounted(world: &World) -> (LocalServer, User, PathBuf) {
 
 #[test]
 fn a_group_is_not_handed_to_a_server_that_has_started_without_its_volumes() {
-    for (count, advice) in [(3, "guildhall server begin"), (2, "guildhall server confirm-loss")] {
+    for (count, advice) in
+        [(3, "guildhall server confirm new"), (2, "guildhall server confirm loss")]
+    {
         let world = World::new();
         let (source, mut target) = (world.server("ember", 3), world.server("frost", 3));
         let (ada, _) = world.guild(&source);
@@ -71,9 +73,9 @@ fn a_config_that_was_copied_to_its_hosts_begins_on_the_operators_word() {
         server.start_all().unwrap();
         until_status_says(&ada, &server, &["EVERY DISK IS EMPTY"]);
         let config = server.config_file().display().to_string();
-        ada.fails(&format!("server confirm-loss --config {config}"), Kind::Refused, "not waiting");
+        ada.fails(&format!("server confirm loss --config {config}"), Kind::Refused, "not waiting");
         start_on_word(&mut server, "begin");
-        ada.fails(&format!("server begin --config {config}"), Kind::Refused, "not waiting");
+        ada.fails(&format!("server confirm new --config {config}"), Kind::Refused, "not waiting");
     }
 }
 
@@ -136,13 +138,13 @@ fn three_copies_are_served_only_on_the_operators_word() {
     let mut server = world.server("ember", 3);
     let ((ada, _), originals) = (world.guild(&server), world.path().join("originals"));
     ada.ok("send Guild kept");
-    let confirm = format!("server confirm-copies --config {}", server.config_file().display());
+    let confirm = format!("server confirm copies --config {}", server.config_file().display());
     ada.fails(&confirm, Kind::Refused, "not waiting for that");
     stop_all(&mut server, Signal::TERM);
     fs::rename(data(&server), &originals).unwrap();
     copy_tree(&originals, &data(&server));
     server.start_all().unwrap();
-    until_status_says(&ada, &server, &["replicas 0, 1, 2 lack", "confirm-copies"]);
+    until_status_says(&ada, &server, &["replicas 0, 1, 2 lack", "confirm copies"]);
 
     let key = fs::read(server.config.key_file()).unwrap();
     fs::write(server.config.key_file(), "07".repeat(32)).unwrap();
