@@ -31,3 +31,5 @@ A rollback of under 13 s within one run shows to no witness. A copy from before 
 
 `--focus Rollbacks` failed 3 of its first 10 seeds. A member's head stopped the group before the witness was back, the operator reopened it, and the witness then held it again for the same rollback.
 A reopening now waits for the start's record too, unless the operator risks a fork.
+
+On real processes, the case `limits/03` passes with and without its control once its server names a witness of one replica. Its snapshot is from before the first tick, so the loss is dated 1970. Unchanged, with no witness, it needs [jumps](jumps.md).
