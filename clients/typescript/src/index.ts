@@ -48,7 +48,12 @@ export { SecretKey } from "./rules/keys.js";
 export { LIMITS } from "./rules/limits.js";
 export { formatLink, type InviteLink, LinkError, parseHint, parseLink } from "./rules/link.js";
 export { Phrase, PhraseError } from "./rules/phrase.js";
-export type { Placed } from "./rules/placed.js";
+export type {
+  Placed,
+  PlacedChannel as Channel,
+  PlacedInvite as Invite,
+  PlacedMember as Member,
+} from "./rules/placed.js";
 export { indexOf, type Numbering } from "./rules/positions.js";
 export type { Chain, Tenure } from "./verify/chain.js";
 export { type Finding, verifyEvidence } from "./verify/evidence.js";
@@ -58,15 +63,13 @@ export type { Receipt } from "./verify/statement.js";
 export type { Verified } from "./verify/verified.js";
 export type { Addressed, Content, Entry, Head, Header, Rule, Setting } from "./wire/entries.js";
 export type { Block, Offer, Problem, Quota, Refusal } from "./wire/frames.js";
+export type { Index, Position } from "./wire/numbers.js";
 export type { Card, Charter, Hint } from "./wire/records.js";
 export type { MapName, TailMode, Window } from "./wire/requests.js";
 export type {
-  Channel,
   Hash,
-  Invite,
   InviteTerms,
   Key,
-  Member,
   Policy,
   Profile,
   Role,

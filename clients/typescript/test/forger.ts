@@ -1,6 +1,6 @@
 // An authority that signs whatever history a test gives it. Each roster has one row: the reader's.
 
-import { Client, type Content, type Entry, hash, type Member, SecretKey, type Transport } from "../src/index.js";
+import { Client, type Content, type Entry, hash, SecretKey, type Transport } from "../src/index.js";
 import { entryDigest } from "../src/rules/entry.js";
 import { randomHex } from "../src/rules/keys.js";
 import { settingsAfter } from "../src/rules/settings.js";
@@ -41,7 +41,7 @@ export class Stream {
   slots: Slot[] = [];
   headers: Header[] = [];
   settings = EMPTY;
-  row: Member | null = null;
+  row: Row | null = null;
   /** What each answer brings. */
   warrants: Entry[] = [];
 
@@ -138,7 +138,7 @@ export class Stream {
   }
 
   part(want: Want | undefined, showsDescent: boolean): StreamSnapshot {
-    const [{ roots, tree }, row, { settings }] = [this.tip, this.row as Member, this];
+    const [{ roots, tree }, row, { settings }] = [this.tip, this.row as Row, this];
     const proof = (at: bigint) => {
       const { opening, closing } = this.span(at, at + 1n);
       return { header: this.headers[Number(at)] as Header, peaks: opening.peaks, closing };

@@ -9,6 +9,7 @@ import type { Range } from "../rules/positions.js";
 import type { Chain } from "../verify/chain.js";
 import type { Receipt } from "../verify/statement.js";
 import type { Content, Setting } from "../wire/entries.js";
+import type { Position } from "../wire/numbers.js";
 import type { ChainPart, Hint } from "../wire/records.js";
 import { type Hash, type Key, type Member, type Policy, type Profile, type Role, ZERO } from "../wire/state.js";
 import { errorForEntry, PartlyDone, Refused } from "./errors.js";
@@ -156,7 +157,7 @@ export abstract class MemberCalls {
   }
 
   /** Purges the user's own message, name or topic. Throws `NotRetracted` if `position` holds none. */
-  async retract(this: Group, stream: Hash, position: bigint): Promise<Receipt> {
+  async retract(this: Group, stream: Hash, position: Position): Promise<Receipt> {
     return this.writer.writeOnceKnown(stream, retraction(this, this.parts.requester, stream, position));
   }
 

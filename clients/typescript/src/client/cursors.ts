@@ -2,6 +2,7 @@
 // which are the ones that are saved, follow those and whatever other processes have saved.
 
 import type { Commit } from "../verify/slots.js";
+import type { Position } from "../wire/numbers.js";
 import type { Hash } from "../wire/state.js";
 import type { Rewinds } from "./losses.js";
 import { type Cursor, left, merged, type Progress, rewound } from "./progress.js";
@@ -58,7 +59,7 @@ export class Cursors {
     if (first && this.left.size > LEFT_STREAMS_MAX) for (const kept of [this.left, this.trails]) kept.delete(first);
   }
 
-  rewind(stream: Hash, position: bigint, commits: bigint): void {
+  rewind(stream: Hash, position: Position, commits: Position): void {
     this.set(stream, rewound(this.progress(stream), position, commits));
   }
 
@@ -77,7 +78,7 @@ export class SessionCursors extends Cursors {
   /** Where each stream was when the group's last followed it, if it has moved since. */
   private readonly bases = new Map<Hash, Progress>();
   /** The commit that the application has got to within an event. The group's cursor stays before it. */
-  handling: { readonly stream: Hash; readonly position: bigint } | null = null;
+  handling: { readonly stream: Hash; readonly position: Position } | null = null;
   /** The loss number of the last snapshot. */
   loss = 0;
 
@@ -86,7 +87,7 @@ export class SessionCursors extends Cursors {
   }
 
   /** Its own trail of `stream`, and the group's. A new one begins at `start`. */
-  trailsOf(stream: Hash, start: bigint): Trail[] {
+  trailsOf(stream: Hash, start: Position): Trail[] {
     return [this.trails, this.kept.trails].map((trails) => {
       const trail = trails.get(stream) ?? new Trail({ loss: this.loss, start });
       trails.set(stream, trail);
@@ -120,7 +121,7 @@ export class SessionCursors extends Cursors {
     }
   }
 
-  override rewind(stream: Hash, position: bigint, commits: bigint): void {
+  override rewind(stream: Hash, position: Position, commits: Position): void {
     super.rewind(stream, position, commits);
     if (this.bases.has(stream)) this.bases.set(stream, rewound(this.bases.get(stream), position, commits));
   }
@@ -160,13 +161,13 @@ export class GroupCursors {
   }
 
   /** Has `stream` delivered again from `position`, and to a full session what a light one skipped from `commits`. */
-  rewind(stream: Hash, position: bigint, commits = position): void {
+  rewind(stream: Hash, position: Position, commits = position): void {
     this.rewinds.set(stream, rewound(this.rewinds.get(stream), position, commits) ?? { commits, messages: position });
     for (const cursors of [this.kept, this.released, this.session]) cursors?.rewind(stream, position, commits);
   }
 
   /** The same for a new numbering. That is saved with the cursors, so a merge can tell whose are from before it. */
-  renumber(stream: Hash, position: bigint): void {
+  renumber(stream: Hash, position: Position): void {
     for (const cursors of [this.kept, this.released, this.session]) cursors?.rewind(stream, position, position);
   }
 

@@ -15,6 +15,7 @@ import type { Verified } from "../verify/verified.js";
 import { encode, utf8 } from "../wire/bcs.js";
 import type { Addressed, Content } from "../wire/entries.js";
 import { type Offer, type Refusal, toldTurn } from "../wire/frames.js";
+import type { Position } from "../wire/numbers.js";
 import { type Card, Hint } from "../wire/records.js";
 import type { MapName, Window } from "../wire/requests.js";
 import { Hash, Key, type Member, type Signed } from "../wire/state.js";
@@ -332,12 +333,12 @@ export class Group extends OwnerCalls {
   }
 
   /** All that the user may read in `start..end`, oldest first, up to the head at the first page. */
-  async *pages(stream: Hash, start = 0n, end = 2n ** 53n): AsyncIterable<readonly Commit[]> {
+  async *pages(stream: Hash, start: Position = 0n, end: Position = 2n ** 53n): AsyncIterable<readonly Commit[]> {
     yield* this.parts.reader.pages(stream, start, end, never());
   }
 
   /** The same with only messages, purges and changes of settings. The rest is skipped with proof, at little cost. */
-  async *messages(stream: Hash, start = 0n, end = 2n ** 53n): AsyncIterable<readonly Commit[]> {
+  async *messages(stream: Hash, start: Position = 0n, end: Position = 2n ** 53n): AsyncIterable<readonly Commit[]> {
     for await (const page of this.parts.reader.pages(stream, start, end, never(), { ofMessages: true })) {
       const kept = page.filter(({ isSkippable }) => !isSkippable);
       if (kept.length > 0) yield kept;

@@ -5,6 +5,7 @@ import { contentFits, fits } from "../rules/limits.js";
 import { decode, encode, utf8 } from "../wire/bcs.js";
 import { Addressed, type Content } from "../wire/entries.js";
 import type { Refusal } from "../wire/frames.js";
+import type { Position } from "../wire/numbers.js";
 import { type Hash, type Policy, ZERO } from "../wire/state.js";
 import { Scope } from "./courier/scope.js";
 import { Full, LostRemovals, OverQuota, Unreachable } from "./errors.js";
@@ -24,7 +25,7 @@ export interface Outgoing {
   readonly status: "Waiting" | "Sent" | "Failed";
   /** Null unless it waits or can be retried. */
   readonly content: Content | null;
-  readonly position: bigint | null;
+  readonly position: Position | null;
   /**
    * `Unknown` if it may be saved where the user can no longer read, or a declared loss may have taken it. `Lost` if one has:
    * with `content` the user may send it again, and with none it was purged or forgotten. `OverQuota` if no wait would help.

@@ -3,14 +3,15 @@
 
 import { indexOf, type Numbering } from "../rules/positions.js";
 import type { Commit } from "../verify/slots.js";
-import { type Infer, struct, u64 } from "../wire/bcs.js";
+import { type Infer, struct } from "../wire/bcs.js";
+import { Position } from "../wire/numbers.js";
 import type { TailMode } from "../wire/requests.js";
 
 /**
  * Only delivery moves a cursor, so it stays before what a light tail skips. `commits` is the first commit that was not
  * delivered. Every message and purge before `messages` was, which is never less.
  */
-export const Cursor = struct({ commits: u64, messages: u64 });
+export const Cursor = struct({ commits: Position, messages: Position });
 export type Cursor = Infer<typeof Cursor>;
 
 /** With `isLeft` once the user's removal was told. If they return, it goes on from there. An unread stream has nothing. */
@@ -20,7 +21,7 @@ export function left(cursor: Cursor): Progress {
   return { ...cursor, isLeft: true };
 }
 
-export function cursorAt(next: bigint): Cursor {
+export function cursorAt(next: Position): Cursor {
   return { commits: next, messages: next };
 }
 
@@ -28,8 +29,8 @@ export function cursorAt(next: bigint): Cursor {
 export function cursorAfter(
   before: Cursor,
   mode: TailMode,
-  start: bigint,
-  end: bigint,
+  start: Position,
+  end: Position,
   commits: readonly Pick<Commit, "position">[],
 ): Cursor {
   // A loss slot follows the last survivor, although their positions are far apart.
@@ -59,23 +60,23 @@ export function pageMode(mode: TailMode, isResumed: boolean): TailMode {
  * Whether the session that moved a cursor from `before` to `after` delivers a commit. It leaves out the messages and
  * purges, which are counted, that came before, and whatever the cursor cannot record, which a later full session delivers.
  */
-export function isDue(before: Cursor, after: Cursor, position: bigint, isCounted: boolean): boolean {
+export function isDue(before: Cursor, after: Cursor, position: Position, isCounted: boolean): boolean {
   if (!isCounted) return position < after.commits;
   return position < after.messages && !(before.commits <= position && position < before.messages);
 }
 
 /** `cursor`, with nothing delivered from `position` on. */
-export function capped({ commits, messages }: Cursor, position: bigint): Cursor {
+export function capped({ commits, messages }: Cursor, position: Position): Cursor {
   return { commits: smaller(commits, position), messages: smaller(messages, position) };
 }
 
 /** `cursor`, with everything before `position` passed over. */
-export function raised({ commits, messages }: Cursor, position: bigint): Cursor {
+export function raised({ commits, messages }: Cursor, position: Position): Cursor {
   return { commits: larger(commits, position), messages: larger(messages, position) };
 }
 
 /** `progress`, with nothing delivered from `position` on, and only messages and purges from `commits` on. */
-export function rewound(progress: Progress, position: bigint, commits = position): Progress {
+export function rewound(progress: Progress, position: Position, commits = position): Progress {
   return progress && { ...progress, ...capped({ ...progress, commits: smaller(progress.commits, commits) }, position) };
 }
 

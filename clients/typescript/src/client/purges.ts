@@ -2,6 +2,7 @@
 
 import type { Range } from "../rules/positions.js";
 import { hasLastingText } from "../rules/text.js";
+import type { Position } from "../wire/numbers.js";
 import type { Hash } from "../wire/state.js";
 import type { GroupParts } from "./session.js";
 import { never } from "./timing.js";
@@ -12,7 +13,7 @@ const READS_AT_ONCE = 8;
 export class NotPurged extends Error {
   override readonly name = "NotPurged";
 
-  constructor(readonly position: bigint) {
+  constructor(readonly position: Position) {
     super(
       `nothing was purged: position ${position} holds an application key, or a name or a topic from 0.4.0 or before, which no purge can take`,
     );
@@ -48,7 +49,7 @@ export async function survivors(parts: GroupParts, stream: Hash, ranges: readonl
   return kept;
 }
 
-async function mayBeInUse({ reader }: GroupParts, stream: Hash, position: bigint): Promise<boolean> {
+async function mayBeInUse({ reader }: GroupParts, stream: Hash, position: Position): Promise<boolean> {
   const {
     page: [commit],
     state,

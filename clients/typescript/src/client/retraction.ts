@@ -3,6 +3,7 @@
 import { hash } from "../rules/hashes.js";
 import { isStripped } from "../rules/text.js";
 import type { Content } from "../wire/entries.js";
+import type { Position } from "../wire/numbers.js";
 import type { Hash } from "../wire/state.js";
 import type { Group } from "./group.js";
 import { withdrawWhere } from "./record/notes.js";
@@ -22,7 +23,7 @@ export class NotRetracted extends Error {
   override readonly name = "NotRetracted";
 
   constructor(
-    readonly position: bigint,
+    readonly position: Position,
     readonly reason: keyof typeof REASONS,
   ) {
     super(`nothing was retracted: position ${position} ${REASONS[reason]}`);
@@ -33,7 +34,7 @@ export async function retraction(
   group: Pick<Group, "read" | "own">,
   requester: Requester,
   stream: Hash,
-  position: bigint,
+  position: Position,
 ): Promise<Content> {
   // If a loss has taken it, it must not come back.
   withdrawWhere(requester.record, stream, (at) => at === position);

@@ -1,7 +1,7 @@
 // A stream's whole roster at one head, even while people come and go.
 
 import { Lie } from "../lie.js";
-import { type Placed, placedMember } from "../rules/placed.js";
+import { type Placed, placedMember, type WithPositions } from "../rules/placed.js";
 import { replayAll, rosterRoot } from "../rules/roster.js";
 import { newest } from "../rules/window.js";
 import type { Commit } from "../verify/slots.js";
@@ -13,8 +13,7 @@ import type { GroupReader } from "./reader.js";
 import { never } from "./timing.js";
 
 export interface Roster {
-  /** With its position. */
-  readonly head: Head;
+  readonly head: WithPositions<Head>;
   readonly members: Map<Key, Placed<Member>>;
 }
 

@@ -12,6 +12,7 @@ import type { Snapshot, StreamState, StreamView } from "../verify/snapshot.js";
 import { verifyTail } from "../verify/tail.js";
 import type { Addressed, Head } from "../wire/entries.js";
 import type { Frame } from "../wire/frames.js";
+import type { Position } from "../wire/numbers.js";
 import type { TailMode, Window } from "../wire/requests.js";
 import type { Hash } from "../wire/state.js";
 import type { Courier } from "./courier/courier.js";
@@ -52,7 +53,7 @@ export type Event =
        */
       readonly notices: readonly Commit[];
       /** The position after the last that the session has now passed. */
-      readonly end: bigint;
+      readonly end: Position;
       readonly state: StreamState;
     }
   /** With `newestFirst`, the newest messages of a long gap, ahead of it. They come again as `Commits`, in their turn. */
@@ -69,8 +70,8 @@ export type Event =
   | {
       readonly kind: "Lost";
       readonly stream: Hash;
-      readonly start: bigint;
-      readonly end: bigint;
+      readonly start: Position;
+      readonly end: Position;
       readonly isCertain: boolean;
     }
   /** The group has a new authority: `chain.current`. */
@@ -280,7 +281,7 @@ export class Follower {
   }
 
   /** Whether the stream's cursor is behind `start`, as after another call has given up a false history. */
-  private wouldSkip(stream: Hash, start: bigint): boolean {
+  private wouldSkip(stream: Hash, start: Position): boolean {
     const cursor = this.cursors.get(stream);
     if (this.breaks !== this.parts.directory.breaks) return true;
     if (this.mode === "Heads" || cursor === undefined) return false;
@@ -456,9 +457,13 @@ export class Follower {
    * From `start` to the head, of which `page` may be any part. It stops before a hole, which means that the user has
    * left and come back since the snapshot.
    */
-  private async *backlog(view: StreamView, page: readonly Commit[], start: bigint): AsyncGenerator<readonly Commit[]> {
+  private async *backlog(
+    view: StreamView,
+    page: readonly Commit[],
+    start: Position,
+  ): AsyncGenerator<readonly Commit[]> {
     const [{ head }, { numbering }] = [view.state, view];
-    const read = (from: bigint, end: bigint) =>
+    const read = (from: bigint, end: Position) =>
       this.parts.reader.pages(head.stream, from, end, this.round.signal, {
         isGap: true,
         ofMessages: this.mode !== "Full",
@@ -481,7 +486,7 @@ export class Follower {
     mode: TailMode,
     brought: readonly Commit[],
     state: StreamState,
-    start: bigint,
+    start: Position,
     through: Pick<Commit, "stream" | "position">,
   ): Event {
     const [{ stream, position }, user] = [through, this.parts.user.key.public];

@@ -1,15 +1,16 @@
 // Where a session starts a stream. `docs/spec/protocol.md` has the rule, and `vectors/starts.json` holds both clients to it.
 
 import { indexOf } from "../rules/positions.js";
+import type { Position } from "../wire/numbers.js";
 import { type Cursor, capped, cursorAt, type Progress, raised, smaller } from "./progress.js";
 
 /** The user's place in a stream, by a snapshot. `end` is the position after the head. */
 export interface Admission {
-  readonly floor: bigint;
+  readonly floor: Position;
   /** Where their first stay began, or the floor if that is later. */
   readonly first: bigint;
   readonly joined: bigint;
-  readonly end: bigint;
+  readonly end: Position;
 }
 
 export interface Start {

@@ -1,6 +1,7 @@
 // Chat messages, for an application that wants nothing else.
 
 import type { Commit } from "../verify/slots.js";
+import type { Position } from "../wire/numbers.js";
 import type { Hash, Key } from "../wire/state.js";
 import type { SessionCursors } from "./cursors.js";
 import type { Event } from "./session.js";
@@ -10,7 +11,7 @@ export interface Text {
   /** Its `header.author`. A message keeps that if it is sent again after a loss, so it suits as the start of the outbox ids of its answers. */
   readonly id: Hash;
   readonly stream: Hash;
-  readonly position: bigint;
+  readonly position: Position;
   readonly author: Key;
   readonly text: string;
 }

@@ -4,6 +4,7 @@
 import { lossOf, type Numbering, positionIn, type Range } from "../rules/positions.js";
 import type { Chain } from "../verify/chain.js";
 import { type Infer, list, pair, struct, u32, u64 } from "../wire/bcs.js";
+import type { Position } from "../wire/numbers.js";
 import { Cursor, smaller } from "./progress.js";
 
 const DATES_MAX = 32;
@@ -38,7 +39,7 @@ const firstOf = (loss: number) => positionIn({ loss }, 0n);
 export class Trail implements SavedTrail {
   edition: number;
   loss: number;
-  start: bigint;
+  start: Position;
   dates: Dated[];
   readonly rises: Rise[];
 
@@ -52,7 +53,7 @@ export class Trail implements SavedTrail {
     [this.edition, this.loss, this.start, this.dates, this.rises] = [edition, loss, start, [...dates], [...rises]];
   }
 
-  noteDelivery(position: bigint, time: number): void {
+  noteDelivery(position: Position, time: number): void {
     this.start = smaller(this.start, position);
     const at = this.dates.findLastIndex(([dated]) => dated <= position);
     const last = this.dates[at];
@@ -73,7 +74,7 @@ export class Trail implements SavedTrail {
     return gaps.indexOf(Math.min(...gaps)) + 1;
   }
 
-  noteRise(floor: bigint, { commits, messages }: Cursor): void {
+  noteRise(floor: Position, { commits, messages }: Cursor): void {
     const order = ([other, it]: Rise) => other - floor || it.commits - commits || it.messages - messages;
     if (this.rises.some((it) => order(it) === 0n)) return;
     this.rises.splice(this.rises.findLastIndex((it) => order(it) < 0n) + 1, 0, [floor, { commits, messages }]);
@@ -83,7 +84,7 @@ export class Trail implements SavedTrail {
   }
 
   /** Undoes the rises above `floor`, and gives the lowest. */
-  fallTo(floor: bigint): Rise | undefined {
+  fallTo(floor: Position): Rise | undefined {
     const [lowest] = this.rises.splice(this.rises.findLastIndex(([risen]) => risen <= floor) + 1);
     if (lowest) this.edition++;
     return lowest;

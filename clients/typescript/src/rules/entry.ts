@@ -163,7 +163,7 @@ function signerFits({ version, content, annex: { signer } }: Entry): boolean {
   return signer.kind === "Certified" ? signer.value.number > 0 : content.kind === "Create" || content.kind === "Join";
 }
 
-function isOrderly(ranges: readonly Range[]): boolean {
+function isOrderly(ranges: readonly Range<bigint>[]): boolean {
   return ranges.length > 0 && ranges.every(({ start, end }, at) => start < end && start >= (ranges[at - 1]?.end ?? 0n));
 }
 

@@ -1,5 +1,6 @@
 // Rows as an application is given them. As it is stored and hashed, a row names commits by index.
 
+import type { Index, Position } from "../wire/numbers.js";
 import type { MapName } from "../wire/requests.js";
 import type { Channel, Invite, Member } from "../wire/state.js";
 import type { Numbering } from "./positions.js";
@@ -7,7 +8,16 @@ import type { Numbering } from "./positions.js";
 declare const hasPositions: unique symbol;
 
 /** A row that names each commit by its position. */
-export type Placed<Row> = Row & { readonly [hasPositions]: true };
+export type Placed<Row> = WithPositions<Row> & { readonly [hasPositions]: true };
+export type WithPositions<T> = T extends bigint
+  ? Position
+  : T extends string | number | boolean | Uint8Array | null
+    ? T
+    : { readonly [K in keyof T]: WithPositions<T[K]> };
+
+export type PlacedMember = WithPositions<Member>;
+export type PlacedInvite = WithPositions<Invite>;
+export type PlacedChannel = WithPositions<Channel>;
 
 export function placedMember(row: Member, numbering: Numbering): Placed<Member> {
   const { joined, floor, demoted, naming } = row;
@@ -33,7 +43,7 @@ function placedChannel(row: Channel, numbering: Numbering): Placed<Channel> {
 /** What each map holds for a key. A ban's value is its position. */
 export interface PlacedValues {
   Roster: Placed<Member>;
-  Bans: bigint;
+  Bans: Position;
   Invites: Placed<Invite>;
   Channels: Placed<Channel>;
 }
@@ -41,7 +51,7 @@ export interface PlacedValues {
 /** The same by index. */
 export interface MapValues {
   Roster: Member;
-  Bans: bigint;
+  Bans: Index;
   Invites: Invite;
   Channels: Channel;
 }

@@ -4,29 +4,31 @@
 // index is used again. So whatever outlasts a tenure names a position: the index, plus 2^40 times the loss number of the
 // tenure that made the commit. Until a loss the two are the same.
 
+import type { Index, Position } from "../wire/numbers.js";
+
 const INDEX_MAX = 2n ** 40n - 1n;
 
-export interface Range {
-  readonly start: bigint;
-  readonly end: bigint;
+export interface Range<Unit extends bigint = Position> {
+  readonly start: Unit;
+  readonly end: Unit;
 }
 
 /** The index of the commit at `position`. */
-export function indexOf(position: bigint): bigint {
+export function indexOf(position: Position): Index {
   return position & INDEX_MAX;
 }
 
 /** The loss number of the tenure that made the commit at `position`. */
-export function lossOf(position: bigint): number {
+export function lossOf(position: Position): number {
   return Number(position >> 40n);
 }
 
 /** The position of a commit that `tenure` makes at `index`. */
-export function positionIn(tenure: { readonly loss: number }, index: bigint): bigint {
+export function positionIn(tenure: { readonly loss: number }, index: Index): Position {
   return (BigInt(tenure.loss) << 40n) + index;
 }
 
-const baseOf = (position: bigint) => position - indexOf(position);
+const baseOf = (position: Position) => position - indexOf(position);
 const ascends = (values: readonly bigint[]) => values.every((value, at) => value > (values[at - 1] ?? -1n));
 
 /** Which position each index of one stream has. */
@@ -36,7 +38,7 @@ export class Numbering {
 
   constructor(
     /** The stream's `settings.losses`. */
-    readonly losses: readonly bigint[],
+    readonly losses: readonly Position[],
     /** What is added to the indexes after the last of those. */
     readonly base: bigint,
   ) {}
@@ -53,19 +55,19 @@ export class Numbering {
   }
 
   /** The position of the commit at `index`, or of the one that will be there. A position stays as it is. */
-  position(index: bigint): bigint {
-    if (index > INDEX_MAX) return index;
+  position(index: Index): Position {
+    if (index > INDEX_MAX) return BigInt(index);
     return baseOf(this.losses.find((lost) => index < indexOf(lost)) ?? this.base) + index;
   }
 
   /** The index of the first commit at or after `position`. For a lost one, that is a loss slot's. */
-  index(position: bigint): bigint {
+  index(position: Position): Index {
     const run = this.runs().find(({ end }) => position < end);
-    return run ? indexOf(position > run.start ? position : run.start) : position;
+    return run ? indexOf(position > run.start ? position : run.start) : BigInt(position);
   }
 
   /** Whether the stream has a commit at `position`, or may come to. */
-  has(position: bigint): boolean {
+  has(position: Position): boolean {
     return this.runs().some(({ start, end }) => start <= position && position < end);
   }
 
@@ -77,12 +79,12 @@ export class Numbering {
   }
 
   /** `position`, or if that is lost, that of its loss slot. */
-  renumbered(position: bigint): bigint {
+  renumbered(position: Position): Position {
     return this.position(this.index(position));
   }
 
   /** The position after the last commit before `position` that is not lost. */
-  keptBefore(position: bigint): bigint {
+  keptBefore(position: Position): Position {
     return this.survivors({ start: 0n, end: position }).at(-1)?.end ?? 0n;
   }
 
@@ -90,7 +92,7 @@ export class Numbering {
    * What a reader must drop whose cursor was at `end`, and is now at `next`. They may have been shown more than any
    * cursor says, since they can crash before they save it.
    */
-  lostSince(next: bigint, end: bigint): Range[] {
+  lostSince(next: Position, end: Position): Range[] {
     const holes = this.losses.map((start) => ({ start, end: this.position(indexOf(start)) }));
     if (next === end && baseOf(end) <= this.base) return holes.filter((hole) => hole.end > next);
     // They have read on another branch, and all from here on comes again.
@@ -99,7 +101,7 @@ export class Numbering {
   }
 
   /** The first index to which `other` gives another position, if they differ. */
-  parting(other: Numbering): bigint | null {
+  parting(other: Numbering): Index | null {
     const indexes = [0n, ...this.losses, ...other.losses].map(indexOf).sort((one, next) => Number(one - next));
     return indexes.find((index) => this.position(index) !== other.position(index)) ?? null;
   }

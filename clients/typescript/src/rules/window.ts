@@ -1,5 +1,6 @@
 // Which part of a stream a page is to hold.
 
+import type { Index } from "../wire/numbers.js";
 import type { Window } from "../wire/requests.js";
 import { LIMITS } from "./limits.js";
 import type { Range } from "./positions.js";
@@ -36,8 +37,8 @@ export function mapBounds(window: Window, change: (position: bigint) => bigint):
   return "end" in started ? { ...started, end: change(started.end) } : started;
 }
 
-/** The positions that a window's page lies in, in a stream that is readable in `floor..size`. */
-export function windowRange(window: Window, floor: bigint, size: bigint): Range {
+/** The indexes that a window's page lies in, in a stream that is readable in `floor..size`. */
+export function windowRange(window: Window, floor: Index, size: Index): Range<Index> {
   const clamp = (position: bigint) => (position < floor ? floor : position > size ? size : position);
   const [within, count] = [mapBounds(window, clamp), BigInt(Math.min(window.count, LIMITS.slots))];
   if (within.kind === "From") return { start: within.start, end: clamp(within.start + count) };

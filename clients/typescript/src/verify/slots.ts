@@ -12,6 +12,7 @@ import { append, openTip, type Tip, tipPast } from "../rules/tip.js";
 import { decode, Reader } from "../wire/bcs.js";
 import { type Entry, type Head, type Header, Slot } from "../wire/entries.js";
 import { type Page, Skip, type Span } from "../wire/frames.js";
+import type { Index, Position } from "../wire/numbers.js";
 import type { TailMode } from "../wire/requests.js";
 import { FORMAT_1, FORMAT_VERSION, type Hash, type Key, type Member, type Settings } from "../wire/state.js";
 import type { Chain } from "./chain.js";
@@ -22,9 +23,9 @@ import { checkWarrants } from "./warrants.js";
 export type Linked = {
   readonly stream: Hash;
   /** No other commit of its stream ever has it. */
-  readonly position: bigint;
+  readonly position: Position;
   /** How many commits are before it. Headers, heads and state count so. It is `position` until a loss. */
-  readonly index: bigint;
+  readonly index: Index;
   readonly id: Hash;
   readonly header: Header;
   readonly settingsRoot: Hash;

@@ -2,6 +2,7 @@ import { check } from "../lie.js";
 import { authorHash, classOf, entryHash } from "../rules/entry.js";
 import { hash } from "../rules/hashes.js";
 import { signedBy } from "../rules/keys.js";
+import type { WithPositions } from "../rules/placed.js";
 import { positionIn } from "../rules/positions.js";
 import { headNamedBy } from "../rules/tip.js";
 import type { Head, Header } from "../wire/entries.js";
@@ -19,7 +20,7 @@ export interface Answer {
 }
 
 /** The authority's signed word that an entry is saved, and where. Its `position` is the commit's, and no index. */
-export type Receipt = Verified<Head>;
+export type Receipt = Verified<WithPositions<Head>>;
 
 export function verifySigned(chain: Chain, statement: Signed<Statement>, digest = hash.statement): VerifiedStatement {
   const tenure = chain.tenures[statement.value.tenure];

@@ -18,6 +18,7 @@ import {
   variants,
 } from "./bcs.js";
 import { Certificate, Residence, Signer } from "./keys.js";
+import { Index, Position } from "./numbers.js";
 import { Contact, Hint, OwnerChange } from "./records.js";
 import {
   Closing,
@@ -78,12 +79,12 @@ export const Content = variants({
   Set: { value: Setting },
   Invite: { key: Key, terms: InviteTerms },
   Revoke: { key: Key },
-  Retract: { position: u64, salt_hash: Hash },
-  Purge: { ranges: list(struct({ start: u64, end: u64 })) },
+  Retract: { position: Position, salt_hash: Hash },
+  Purge: { ranges: list(struct({ start: Position, end: Position })) },
   PassOwnership: { user: Key, record: option(signed(OwnerChange)) },
   Removal: { user: Key },
-  Expire: { before: u64, retention_s: u32 },
-  Seal: { position: u64, previous: Hash, server: Key },
+  Expire: { before: Position, retention_s: u32 },
+  Seal: { position: Index, previous: Hash, server: Key },
   HandoffAborted: { server: Key },
   Upgrade: {},
   Offer: { user: Key },
@@ -93,12 +94,12 @@ export const Content = variants({
   Home: { home: Key, contacts: list(Contact, 4) },
   SetName: { value: string },
   SetHome: { value: option(Key) },
-  Loss: { tenure: u32, first_lost: u64, owner: option(struct({ user: Key, is_admitted: bool })) },
+  Loss: { tenure: u32, first_lost: Position, owner: option(struct({ user: Key, is_admitted: bool })) },
   Certify: { user: Key, certificate: Certificate },
   PauseInvite: { key: Key, is_paused: bool },
   RateInvite: { key: Key, per_minute: option(u32) },
   Standby: { value: option(Hint) },
-  Missing: { ranges: list(struct({ start: u64, end: u64 })) },
+  Missing: { ranges: list(struct({ start: Position, end: Position })) },
   CertifyAtHome: { user: Key, certificate: Certificate },
   Channel: { value: ChannelChange },
   BeginChannel: { value: Policy },
@@ -136,9 +137,9 @@ export type Class = Infer<typeof Class>;
 
 const PackedSlot = variants({
   Full: { time: u32, entry: Entry, changes: list(RootChange) },
-  Withheld: { time: u32, author: Hash, entry: Hash, purge: u64 },
-  Stripped: { time: u32, entry: Entry, changes: list(RootChange), purge: u64 },
-  WithheldChanging: { time: u32, author: Hash, entry: Hash, changes: list(RootChange), purge: u64 },
+  Withheld: { time: u32, author: Hash, entry: Hash, purge: Index },
+  Stripped: { time: u32, entry: Entry, changes: list(RootChange), purge: Index },
+  WithheldChanging: { time: u32, author: Hash, entry: Hash, changes: list(RootChange), purge: Index },
 });
 type PackedSlot = Infer<typeof PackedSlot>;
 
@@ -165,7 +166,7 @@ export const Slot: Codec<Slot> = {
 
 export const Header = struct({
   stream: Hash,
-  position: u64,
+  position: Index,
   previous: Hash,
   tree: Hash,
   tenure: u32,
@@ -178,11 +179,11 @@ export const Header = struct({
 });
 export type Header = Infer<typeof Header>;
 
-export const Head = struct({ stream: Hash, position: u64, id: Hash });
+export const Head = struct({ stream: Hash, position: Index, id: Hash });
 export type Head = Infer<typeof Head>;
 
 export const Opening = struct({
-  position: u64,
+  position: Index,
   previous: Hash,
   peaks: list(Hash),
   roots: Roots,

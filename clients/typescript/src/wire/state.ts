@@ -21,6 +21,7 @@ import {
   variants,
 } from "./bcs.js";
 import { Extensions } from "./extensions.js";
+import { Index, Position } from "./numbers.js";
 
 /** The format of new entries and streams, and each format, since all stay readable. */
 export const FORMAT_VERSION: number = 4;
@@ -66,7 +67,7 @@ export const Cover = variants({ Salt: { value: Salt }, Hash: { value: Hash } });
 export type Cover = Infer<typeof Cover>;
 
 /** Where a name or a topic in the state came from. */
-export const Naming = struct({ position: u64, cover: Cover });
+export const Naming = struct({ position: Index, cover: Cover });
 export type Naming = Infer<typeof Naming>;
 
 /** Stands for one user's recovery key, in half its size. */
@@ -81,13 +82,13 @@ export interface Keys {
 const RowEnding = variants({
   Homeless: {},
   Home: { home: Key },
-  Demoted: { home: option(Key), demoted: u64 },
-  Named: { home: option(Key), demoted: option(u64), naming: Naming },
-  Keyed: { home: option(Key), demoted: option(u64), naming: option(Naming), recovery: RecoveryId, number: u32 },
+  Demoted: { home: option(Key), demoted: Index },
+  Named: { home: option(Key), demoted: option(Index), naming: Naming },
+  Keyed: { home: option(Key), demoted: option(Index), naming: option(Naming), recovery: RecoveryId, number: u32 },
 });
 
 export const Member = reshaped(
-  struct({ role: Role, joined: u64, joined_at: u32, floor: u64, name: string, end: RowEnding }),
+  struct({ role: Role, joined: Index, joined_at: u32, floor: Index, name: string, end: RowEnding }),
   // A roster has very many rows, and spreading an object costs several times as much as naming its fields.
   ({ role, joined, joined_at, floor, name, end }) => {
     const profile = { name, home: "home" in end ? end.home : null };
@@ -112,7 +113,7 @@ export type InviteTerms = Infer<typeof InviteTerms>;
 /** The commit that made an invite. The key of an offer is the user's, and not a link's. */
 const Origin = struct({
   maker: Key,
-  position: u64,
+  position: Index,
   use: variants({ Link: {}, Offer: {}, Gated: { gate: struct({ is_paused: bool, per_minute: option(u32) }) } }),
 });
 
@@ -157,7 +158,7 @@ export const NO_RULES: Rules = {
 
 const AddedIn4 = struct({ locked: bool, extensions: Extensions });
 const AddedIn3 = struct({
-  losses: list(u64, 1024),
+  losses: list(Position, 1024),
   name: ending(Naming, AddedIn4),
   topic: option(Naming),
   rules: RulesIn3,
@@ -167,7 +168,7 @@ export const Settings = reshaped(
   struct({
     name: string,
     topic: string,
-    full_since: option(u64),
+    full_since: option(Index),
     retention_s: option(u32),
     keys_open: bool,
     keys: map(bytes, 128),
@@ -199,7 +200,7 @@ export type Settings = Infer<typeof Settings>;
 export const Channel = struct({
   name: string,
   naming: option(Naming),
-  created: u64,
+  created: Index,
   is_archived: bool,
   extensions: Extensions,
 });

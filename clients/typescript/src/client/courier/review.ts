@@ -2,6 +2,7 @@
 
 import { tightensHistory } from "../../rules/entry.js";
 import type { Snapshot, StreamView } from "../../verify/snapshot.js";
+import type { Position } from "../../wire/numbers.js";
 import type { Hash } from "../../wire/state.js";
 import { Unreachable } from "../errors.js";
 import { smaller } from "../progress.js";
@@ -28,13 +29,13 @@ function viewOf({ streams }: Snapshot, stream: Hash): StreamView | undefined {
 }
 
 /** Whether the user may read all from `position` on. */
-function shows({ storedMember, numbering }: StreamView, position: bigint): boolean {
+function shows({ storedMember, numbering }: StreamView, position: Position): boolean {
   return storedMember.floor <= numbering.index(position);
 }
 
 export class Reviewer {
   /** How far each lost write has been searched for. */
-  private readonly searched = new Map<Hash, { breaks: number; stream: Hash; next: bigint }>();
+  private readonly searched = new Map<Hash, { breaks: number; stream: Hash; next: Position }>();
 
   constructor(private readonly parts: GroupParts) {}
 

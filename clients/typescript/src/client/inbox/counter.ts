@@ -5,6 +5,7 @@ import { isChannel } from "../../rules/channels.js";
 import { countLessPurges } from "../../rules/counts.js";
 import { type Marker, mergeMarkers } from "../../rules/markers.js";
 import type { StreamState, StreamView } from "../../verify/snapshot.js";
+import type { Position } from "../../wire/numbers.js";
 import type { Channel, Hash, Key } from "../../wire/state.js";
 import { listChannels } from "../channels.js";
 import { Refused } from "../errors.js";
@@ -28,7 +29,7 @@ export interface Unread {
   readonly loss: number;
 }
 
-type Own = { readonly position: bigint; readonly time: number };
+type Own = { readonly position: Position; readonly time: number };
 
 interface Tally {
   readonly view: StreamView;
@@ -36,7 +37,7 @@ interface Tally {
   /** A first unread position, and the messages before it. */
   base: readonly [bigint, bigint] | undefined;
   /** The user's unread messages from other devices, and the position up to which they were looked for. */
-  elsewhere: { own: readonly Own[]; end: bigint };
+  elsewhere: { own: readonly Own[]; end: Position };
 }
 
 export interface Board {
@@ -52,7 +53,7 @@ export class Counter {
   problem: unknown = null;
   private readonly streams = new Map<Hash, Tally>();
   private readonly copy: Group;
-  private channels: { root?: Hash | undefined; rows: ReadonlyMap<Hash, Channel> } = { rows: new Map() };
+  private channels: { root?: Hash | undefined; rows: ReadonlyMap<Hash, Pick<Channel, "name">> } = { rows: new Map() };
   /** The number of the last loss that the group itself has been shown. */
   private loss = 0;
   private round = new AbortController();
@@ -203,7 +204,7 @@ export class Counter {
   }
 
   /** Headers do not show whose they are. So a marker follows the user's last, and up to there they are read. */
-  private async findOwn(tally: Tally, unread: bigint, end: bigint): Promise<void> {
+  private async findOwn(tally: Tally, unread: Position, end: Position): Promise<void> {
     const [start, own] = [
       larger(unread, tally.elsewhere.end),
       tally.elsewhere.own.filter((it) => it.position >= unread),
@@ -216,7 +217,7 @@ export class Counter {
     tally.elsewhere = { own, end: larger(tally.elsewhere.end, end) };
   }
 
-  private async messagesBefore(stream: Hash, start: bigint): Promise<bigint | undefined> {
+  private async messagesBefore(stream: Hash, start: Position): Promise<bigint | undefined> {
     const header = (await this.copy.read(stream, { kind: "From", start, count: 1 })).page[0]?.header;
     return header && messagesBefore(header);
   }

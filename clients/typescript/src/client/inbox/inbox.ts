@@ -3,6 +3,7 @@
 import { hash } from "../../rules/hashes.js";
 import { type Marker, mergeMarkers, sharedWith } from "../../rules/markers.js";
 import { decode, u64 } from "../../wire/bcs.js";
+import type { Position } from "../../wire/numbers.js";
 import type { Hash } from "../../wire/state.js";
 import type { User } from "../directory.js";
 import type { Group } from "../group.js";
@@ -65,7 +66,7 @@ export class Inbox implements AsyncIterable<Unread> {
   }
 
   /** Notes that the user has read its stream up to `commit`. A marker never moves back. */
-  markRead(group: Hash, commit: { stream: Hash; position: bigint; header: { time: number } }): void {
+  markRead(group: Hash, commit: { stream: Hash; position: Position; header: { time: number } }): void {
     const counter = this.counters.get(group);
     if (!counter) throw new RangeError("that group is not in this inbox");
     const numbering = counter.group.aside().losses.numbering(commit.stream);

@@ -4,6 +4,7 @@ import { countLessPurges } from "../../rules/counts.js";
 import { type Marker, prefixOf } from "../../rules/markers.js";
 import { lossOf, type Numbering, type Range } from "../../rules/positions.js";
 import { NO_END } from "../../rules/window.js";
+import type { Position } from "../../wire/numbers.js";
 import type { Hash } from "../../wire/state.js";
 import { larger } from "../progress.js";
 
@@ -35,7 +36,7 @@ export function markerNames(stream: Hash, numbering: Numbering): string[] {
  * The markers of a user who has read the commit with this `position` and `time`. A later copy can bring commits back below
  * it, so after a loss each run of positions has a marker too.
  */
-export function marking(stream: Hash, numbering: Numbering, position: bigint, time: number): Marker[] {
+export function marking(stream: Hash, numbering: Numbering, position: Position, time: number): Marker[] {
   const runs = numbering.base > 0n ? numbering.survivors({ start: 0n, end: position + 1n }).slice(-RUNS_MARKED) : [];
   const ofRuns = runs.map(({ start, end }) => ({ stream: alias(stream, lossOf(start) + 2), next: end, time }));
   return [{ stream: prefixOf(stream), next: position + 1n, time }, ...ofRuns];
@@ -49,7 +50,7 @@ export function firstUnread(markers: readonly Marker[], stream: Hash, numbering:
 }
 
 /** The positions from the marker on, and after the user's admission at the index `joined`. */
-export function unreadRange(numbering: Numbering, marker: bigint, joined: bigint, size: bigint): Range {
+export function unreadRange(numbering: Numbering, marker: Position, joined: bigint, size: bigint): Range {
   return { start: numbering.position(larger(numbering.index(marker), joined + 1n)), end: numbering.position(size) };
 }
 

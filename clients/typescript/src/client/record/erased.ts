@@ -7,6 +7,7 @@ import { isStripped } from "../../rules/text.js";
 import type { Commit } from "../../verify/slots.js";
 import { type Infer, list, option, pair, struct, u32, u64 } from "../../wire/bcs.js";
 import type { Content } from "../../wire/entries.js";
+import type { Position } from "../../wire/numbers.js";
 import { Hash, type Key } from "../../wire/state.js";
 import { numberingOf, SavedNumbering } from "../losses.js";
 import { larger, smaller } from "../progress.js";
@@ -28,7 +29,7 @@ interface Watch {
   /** The stream's at the last search, or else at the first erasure. */
   numbering: Numbering;
   /** Where that search ended. */
-  next: bigint | null;
+  next: Position | null;
 }
 
 export class Erased {
@@ -67,7 +68,7 @@ export class Erased {
     return (starts.length > 0 ? starts : lost).reduce(smaller);
   }
 
-  noteSearch(stream: Hash, numbering: Numbering, next: bigint): void {
+  noteSearch(stream: Hash, numbering: Numbering, next: Position): void {
     Object.assign(this.streams.get(stream) ?? {}, { numbering, next });
   }
 

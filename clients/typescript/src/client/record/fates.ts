@@ -3,6 +3,7 @@
 import { type Numbering, positionIn } from "../../rules/positions.js";
 import type { Chain } from "../../verify/chain.js";
 import type { Addressed } from "../../wire/entries.js";
+import type { Position } from "../../wire/numbers.js";
 import type { Hash } from "../../wire/state.js";
 import { type Change, type Item, isCreation, isErasure, isWaiting, type Landing, sentAt, unsigned } from "./item.js";
 import { LIFETIME_S } from "./kinds.js";
@@ -14,7 +15,7 @@ const WANTS_OF_RIGHTS = ["NotAllowed", "Guarded", "NoAccess", "NotMember", "Unkn
 /** One of the user's own commits that a declared loss has taken. */
 export interface Lost {
   /** Where it was last. For an outbox's message that got no receipt, the stream's head when it left. */
-  readonly position: bigint;
+  readonly position: Position;
   readonly time: number;
   readonly addressed: Addressed;
   /** If not, it may be saved: it is later than the copy in a stream that the user cannot read now. Or it got no receipt, and may never have landed. */
@@ -118,20 +119,20 @@ export class Fates {
   }
 
   /** The write that has been at `position`. */
-  private at(stream: Hash, position: bigint): Item | undefined {
+  private at(stream: Hash, position: Position): Item | undefined {
     return this.record
       .all()
       .findLast(({ landings }) => landings.some((it) => it.stream === stream && it.position === position));
   }
 
   /** Where the write that was at `position` is now, if that is lost. */
-  moved(stream: Hash, position: bigint, numbering: Numbering): bigint | undefined {
+  moved(stream: Hash, position: Position, numbering: Numbering): bigint | undefined {
     if (numbering.has(position)) return undefined;
     return this.at(stream, position)?.landings.find((it) => numbering.has(it.position))?.position;
   }
 
   /** Where the user's messages have landed in `start..end`, whether or not their text is kept. */
-  messagesIn(stream: Hash, start: bigint, end: bigint): Landing[] {
+  messagesIn(stream: Hash, start: Position, end: Position): Landing[] {
     const all = this.record.all().flatMap(({ kind, landings }) => (kind === "Message" ? landings : []));
     const within = all.filter((it) => it.stream === stream && start <= it.position && it.position < end);
     return [...new Map(within.map((it) => [it.position, it])).values()];

@@ -4,6 +4,7 @@ import { authorHash, classOf } from "../../rules/entry.js";
 import { bool, choice, type Infer, list, option, string, struct, u32, u64, variants } from "../../wire/bcs.js";
 import { Addressed, Content } from "../../wire/entries.js";
 import { Quota, Refusal } from "../../wire/frames.js";
+import { Position } from "../../wire/numbers.js";
 import { Hash } from "../../wire/state.js";
 import { kindOf } from "./kinds.js";
 import { outranks, UNSIGNED } from "./rules.js";
@@ -11,7 +12,7 @@ import { outranks, UNSIGNED } from "./rules.js";
 const Status = variants({
   Waiting: {},
   /** `record` began a tenure that is known to have the commit. */
-  Sent: { record: Hash, position: u64 },
+  Sent: { record: Hash, position: Position },
   Refused: { refusal: Refusal },
   Unknown: {},
   Lost: {},
@@ -21,7 +22,7 @@ const Status = variants({
 export type Status = Infer<typeof Status>;
 
 /** A place that a write has had. A position alone does not tell rival branches apart, so `record` names a tenure that had it. */
-const Landing = struct({ position: u64, time: u32, stream: Hash, record: Hash });
+const Landing = struct({ position: Position, time: u32, stream: Hash, record: Hash });
 export type Landing = Infer<typeof Landing>;
 
 /** All that release 0.5.0 saved of an outbox's item. */
@@ -36,7 +37,7 @@ export const releasedFields = {
   /** What its commit's header has for the author. Every signing keeps the salt, so this finds any of them. */
   authorHash: Hash,
   /** No signing can have landed before this position. */
-  since: u64,
+  since: Position,
   /** That of the last signing. The next has a later one, since a refusal of the same bytes would stand. */
   lastDeadline: u32,
   status: Status,
@@ -50,7 +51,7 @@ export const Item = struct({
   isPlain: bool,
   kind: choice("Message", "Removal", "Other"),
   /** While a signing has left and has no verdict: it cannot have landed before this position. */
-  unanswered: option(u64),
+  unanswered: option(Position),
   /** What a purge is to take, if a loss has made that other than what is signed. */
   intent: option(Content),
   /** Ascending. It is lost only if all are. */

@@ -9,6 +9,7 @@ import type { Commit } from "../../verify/slots.js";
 import type { Snapshot } from "../../verify/snapshot.js";
 import type { Addressed, Content, Entry } from "../../wire/entries.js";
 import type { Refusal } from "../../wire/frames.js";
+import type { Position } from "../../wire/numbers.js";
 import type { Hash, Key } from "../../wire/state.js";
 import { smaller } from "../progress.js";
 import { FORGOTTEN, type Item, type Landing, meant, newItem, sentAt, withdrawn, withLanding } from "./item.js";
@@ -93,13 +94,13 @@ export function noteCommit(
 }
 
 /** Has the erasure `draft` wait, unless the user has made one of that `position`. Says whether it does. */
-export function eraseAgain(record: WriteRecord, draft: Addressed, position: bigint): boolean {
+export function eraseAgain(record: WriteRecord, draft: Addressed, position: Position): boolean {
   if (record.all().some((it) => it.stream === draft.stream && purges(meant(it), position))) return false;
   record.push({ ...newItem(null, draft), status: { kind: "Waiting" }, since: position });
   return true;
 }
 
-export function purges(content: Content | null, position: bigint): boolean {
+export function purges(content: Content | null, position: Position): boolean {
   if (!content) return false;
   if (content.kind === "Purge" || content.kind === "Missing")
     return content.ranges.some(({ start, end }) => start <= position && position < end);
@@ -127,7 +128,7 @@ export function withdrawTexts(record: WriteRecord, stream: Hash): void {
 export function withdrawWhere(
   record: WriteRecord,
   stream: Hash,
-  isNamed: (position: bigint, item: Item) => boolean,
+  isNamed: (position: Position, item: Item) => boolean,
 ): void {
   record.changeAll((item) => {
     const hasText =
