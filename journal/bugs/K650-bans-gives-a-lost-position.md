@@ -16,15 +16,25 @@ After a restore a ban's receipt said position 2⁴⁰ + 47, and `bans` said 47, 
 | Two types of row | Chosen. |
 
 **Fix.** A bare `Member` or `Invite` has indexes. `Placed<T>` has positions, and only a stream's numbering makes one. Snapshots, `members`, `list` and `roster` hand out only that.
-`Numbering::position` leaves a position as it is, so a program that converted rows itself still works.
 
 Rust's `Group::member` gives positions in a bare `Member`. It first gave a `Placed` one, and a tester's program for 0.5.0 no longer compiled.
-
-**Left.** Signed headers, heads and settings still hold indexes under the name `position`, as the manual says.
 
 **Costs.** A listing that is the first call after a loss makes one more request. A roster after a loss is hashed twice.
 
 **Tests.** `rows_have_the_positions_of_the_receipts`, `listings_give_the_positions_of_the_receipts` and `lost-stays.test.ts`.
-What is left is an expected failure in `known/positions.rs`.
 
-**Still open.** `Head` is what signatures cover, so a second type would have to replace it at some 60 places in Rust, and in TypeScript's stream state. That was not begun.
+## Two types
+
+| | Index | Position |
+|---|---|---|
+| Rust | `Index`, which `Commit::index`, `VerifiedStream::indexes` and `Numbering` take and give | `Position`, which is `u64` |
+| TypeScript | `Index`, in every signed header, head and row | `Position`. A plain `bigint` passes for either, but neither for the other. |
+
+A snapshot's `head()` and an event's head are now a `PlacedHead`. The one that was signed is `signed_head()`. Release builds check their arithmetic.
+
+A wrapper for positions too was weighed. Every program and several hundred tests would have had to change, and one wrapper already keeps the two apart.
+
+**Left.** In Rust the signed `Header`, `Head` and rows still keep their indexes in plain `u64` fields, of which some are named `position`. Servers share those types, at about 250 places. Their `index()` gives the typed value.
+In TypeScript, arithmetic gives a plain `bigint`.
+
+**Tests.** `heads_and_rows_have_the_positions_of_the_receipts`, which was the expected failure, the example on `Index` that must not compile, and `numbers.test.ts`.

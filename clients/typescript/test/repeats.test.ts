@@ -6,6 +6,7 @@ import { setTimeout } from "node:timers/promises";
 import { Requester } from "../src/client/requester.js";
 import type { GroupParts } from "../src/client/session.js";
 import {
+  createChannel,
   Full,
   type Group,
   hash,
@@ -160,6 +161,19 @@ const STORIES: Record<string, (scene: Awaited<ReturnType<typeof guild>>) => Asyn
     assert.equal((await said(laptop)).length, 3);
     for (const { start } of [founder, guest]) await (await start()).snapshot();
     assert.deepEqual(await said(laptop), ["kept"]);
+  },
+  async *"so is one in a channel that nobody follows"({ owner, member }) {
+    const channel = await createChannel(owner, "news", "Full");
+    const say = async (text: string) => (await member.sendText(channel, text)).position;
+    const start = await say("early spam");
+    yield;
+    const [end] = [(await say("late spam")) + 1n, await say("kept")];
+    await owner.purge(channel, [{ start, end }]);
+    yield;
+    await owner.snapshot().then(() => member.snapshot());
+    assert.deepEqual([member.lost().map((it) => it.isCertain), await said(member, channel)], [[true, true], []]);
+    await repeatAll(member).then(() => owner.snapshot());
+    assert.deepEqual(await said(member, channel), ["kept"]);
   },
   async *"an inbox repeats a lost retraction, and tells of the loss"({ guest, member, owner, id, say }) {
     const [group, position] = [guest.client.restore(member.save()), await say("regretted", member)];

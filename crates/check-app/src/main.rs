@@ -130,7 +130,7 @@ fn show(event: Event) {
     let places = |commits: Vec<Commit>| Value::from_iter(commits.iter().map(place));
     let line = match event {
         Event::Snapshot(snapshot) => {
-            let heads = snapshot.streams().iter().map(|it| it.head().id.to_string());
+            let heads = snapshot.streams().iter().map(|it| it.signed_head().id.to_string());
             json!({"kind": "opened", "heads": Value::from_iter(heads)})
         }
         Event::Commits { stream, commits, .. } => {

@@ -7,7 +7,7 @@ use guildhall_client::Group;
 use guildhall_protocol::limits::LISTING_ROWS_MAX;
 use guildhall_protocol::verify::{Rows, VerifiedSnapshot, VerifiedStream};
 use guildhall_protocol::{
-    Channel, Entry, Hash, MapName, Profile, PublicKey, StreamId, Time, Window,
+    Channel, Entry, Hash, Index, MapName, Profile, PublicKey, StreamId, Time, Window,
 };
 
 use crate::failure::{Failure, Outcome};
@@ -145,7 +145,7 @@ impl Visit {
     /// Says so if commits from the time `since` on may lie below the user's floor.
     pub fn warn_of_floor(&self, output: Output, since: Time) {
         let (member, floor) = (self.state().member(), self.state().readable().start);
-        if self.state().indexes().start > 0 && since <= member.joined_at {
+        if self.state().indexes().start > Index(0) && since <= member.joined_at {
             output.warn(format_args!(
                 "your history starts at position {floor}, and nothing before that is looked at"
             ));

@@ -308,7 +308,7 @@ fn settings(settings: &protocol::Settings) -> fold::Settings {
 
 /// What `reader` was shown of the stream with this number.
 pub fn view(reader: &PublicKey, number: StreamNumber, stream: &VerifiedStream) -> View {
-    let (head, roots) = (stream.head(), stream.tip().roots());
+    let (head, roots) = (stream.signed_head(), stream.tip().roots());
     View {
         stream: number,
         head: head.position,

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use guildhall_protocol::limits::MISSING_RANGES_MAX;
-use guildhall_protocol::{Chain, Content, Positions, Slot, StreamId, decode, index_of};
+use guildhall_protocol::{Chain, Content, Index, Positions, Slot, StreamId, decode, index_of};
 
 use crate::format::{Rule, Rules};
 use crate::history::{Stream, merged};
@@ -76,8 +76,9 @@ impl Stream {
                 || whole.contains(it) && state.uses_text_at(it.start)
         });
         let numbering = self.numbering(chain)?;
-        let placed =
-            |it: Positions| numbering.position(it.start)..numbering.position(it.end - 1) + 1;
+        let placed = |it: Positions| {
+            numbering.position(Index(it.start))..numbering.position(Index(it.end - 1)) + 1
+        };
         Some(ranges.into_iter().flat_map(|range| numbering.survivors(placed(range))).collect())
     }
 }

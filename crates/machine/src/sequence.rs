@@ -13,8 +13,8 @@ use std::hint::black_box;
 use std::sync::Arc;
 
 use guildhall_protocol::{
-    Addressed, Class, Closing, Contact, Content, Entry, FORMAT_1, Facts, Hash, Header, Invite,
-    MerkleMap, PublicKey, Record, Refusal, Role, Salt, StreamId, Time,
+    Addressed, Class, Closing, Contact, Content, Entry, FORMAT_1, Facts, Hash, Header, Index,
+    Invite, MerkleMap, PublicKey, Record, Refusal, Role, Salt, StreamId, Time,
 };
 
 use self::homes::NamedHomes;
@@ -127,7 +127,7 @@ impl View {
         let mut sequencer =
             self.sequencer(id, salt, changes).filter(|it| it.group.tenure.takes_writes())?;
         let held = sequencer.group.streams.get(&stream).filter(|held| held.expired() < before)?;
-        let before = held.numbering(&sequencer.group.tenure.chain)?.position(before - 1) + 1;
+        let before = held.numbering(&sequencer.group.tenure.chain)?.position(Index(before - 1)) + 1;
         let content = Content::Expire { before, retention_s: held.state().settings.retention_s? };
         Some(
             sequencer

@@ -11,7 +11,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use guildhall_protocol::limits::{DEADLINE_S_MAX, DORMANT_S, MISSING_RANGES_MAX};
-use guildhall_protocol::{Content, Head, Numbering, Salt, Statement, StreamId, Time, Verdict};
+use guildhall_protocol::{
+    Content, Head, Index, Numbering, Salt, Statement, StreamId, Time, Verdict,
+};
 
 use super::format::Rule;
 use super::{Changes, Command, Group, LogTime, Outcome, Phase, Roll, TenureId, View};
@@ -141,7 +143,8 @@ impl View {
             let Some(circle) = spent.cloned() else { continue };
             let chain = group.tenure.chain.clone();
             let numbering = Numbering::new(&circle.state().settings, chain.current());
-            let positions = abandoned_names(&circle).into_iter().map(|at| numbering.position(at));
+            let positions =
+                abandoned_names(&circle).into_iter().map(|at| numbering.position(Index(at)));
             let ranges = Vec::from_iter(positions.map(|at| at..at + 1));
             if !ranges.is_empty() && sequencer.rules.has(Rule::AbandonedNamesGo) {
                 sequencer.author(*name, Content::Missing { ranges }, None).ok()?;

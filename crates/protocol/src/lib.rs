@@ -29,6 +29,7 @@ mod fold;
 mod form;
 mod frame;
 mod ids;
+mod index;
 mod invite;
 mod keyring;
 mod keys;
@@ -106,6 +107,7 @@ pub use frame::{
 pub use ids::{
     CommitId, GroupId, Hash, ParseIdError, PublicKey, RecoveryId, Signature, StreamId, Time,
 };
+pub use index::{Index, PlacedHead, Position};
 pub use invite::{Hint, InviteLink, LinkError};
 pub use keyring::{KeyError, Keyring};
 pub use keys::{Claim, SecretKey, Signed};

@@ -4,7 +4,7 @@ use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Head, Invite, Member, MerkleMap, Numbering};
+use crate::{Head, Index, Invite, Member, MerkleMap, Numbering};
 
 /// A `T` that names each commit by its position. Only [`Numbering::place`] makes one from indexes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,7 +44,7 @@ impl Numbering {
 
 impl Indexed for u64 {
     fn renumber(&mut self, numbering: &Numbering) {
-        *self = numbering.position(*self);
+        *self = numbering.position(Index(*self));
     }
 }
 

@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Chain, Header, Positions, Settings, Tenure, Window};
+use crate::{Chain, Header, Index, Position, Positions, Settings, Tenure, Window};
 
 const INDEX_BITS: u32 = 40;
 const INDEX_MAX: u64 = (1 << INDEX_BITS) - 1;
@@ -74,7 +74,7 @@ impl Numbering {
 
     /// The indexes that a window of positions means.
     pub fn window(&self, window: Window) -> Window {
-        window.map(|position| self.index(position))
+        window.map(|position| self.index(position).0)
     }
 
     /// The runs of positions that have survived, ascending. The last has no end.
@@ -84,8 +84,8 @@ impl Numbering {
         starts.zip(ends).map(|(start, end)| base_of(end) + start..end)
     }
 
-    /// The position of the commit at `index`, or of the one that will be there. A position stays as it is.
-    pub fn position(&self, index: u64) -> u64 {
+    /// The position of the commit at `index`, or of the one that will be there.
+    pub fn position(&self, Index(index): Index) -> Position {
         if index > INDEX_MAX {
             return index;
         }
@@ -94,9 +94,9 @@ impl Numbering {
     }
 
     /// The index of the first commit at or after `position`. For a lost one, that is a loss slot's.
-    pub fn index(&self, position: u64) -> u64 {
+    pub fn index(&self, position: Position) -> Index {
         let run = self.runs().find(|run| position < run.end);
-        run.map_or(position, |run| index_of(position.max(run.start)))
+        Index(run.map_or(position, |run| index_of(position.max(run.start))))
     }
 
     /// Whether the stream has a commit at `position`, or may come to.
@@ -118,7 +118,7 @@ impl Numbering {
     /// What a reader must drop whose cursor was at `end`, and is now at `next`. They may have been
     /// shown more than any cursor says, since they can crash before they save it.
     pub fn lost_since(&self, next: u64, end: u64) -> Vec<Positions> {
-        let holes = self.losses.iter().map(|lost| *lost..self.position(index_of(*lost)));
+        let holes = self.losses.iter().map(|lost| *lost..self.position(Index(index_of(*lost))));
         if next == end && base_of(end) <= self.base {
             return holes.filter(|hole| hole.end > next).collect();
         }
@@ -128,9 +128,13 @@ impl Numbering {
     }
 
     /// The first index to which `other` gives another position, if they differ.
-    pub fn parting(&self, other: &Self) -> Option<u64> {
+    pub fn parting(&self, other: &Self) -> Option<Index> {
         let losses = self.losses.iter().chain(&other.losses).copied().map(index_of);
-        losses.chain([0]).filter(|index| self.position(*index) != other.position(*index)).min()
+        losses
+            .chain([0])
+            .map(Index)
+            .filter(|index| self.position(*index) != other.position(*index))
+            .min()
     }
 }
 
@@ -157,18 +161,21 @@ mod tests {
     fn a_numbering_agrees_with_the_list_of_its_positions() {
         for (numbering, positions) in all() {
             assert!(numbering.fits(5));
-            assert_eq!(Vec::from_iter((0..5).map(|index| numbering.position(index))), positions);
+            assert_eq!(
+                Vec::from_iter((0..5).map(|index| numbering.position(Index(index)))),
+                positions
+            );
             let bounds = (0..4).flat_map(|number| (0..5).map(move |index| number * ONE + index));
             for bound in bounds.filter(|bound| *bound <= positions[4]) {
                 let before = positions.partition_point(|position| *position < bound);
-                assert_eq!(numbering.index(bound), before as u64);
+                assert_eq!(numbering.index(bound), Index(before as u64));
                 assert_eq!(numbering.has(bound), positions.contains(&bound));
                 assert!(numbering.survivors(0..bound).flatten().eq(positions[..before].to_vec()));
             }
-            assert_eq!(numbering.index(u64::MAX), u64::MAX);
+            assert_eq!(numbering.index(u64::MAX), Index(u64::MAX));
             for (other, theirs) in all() {
                 let first = positions.iter().zip(theirs).position(|(ours, it)| *ours != it);
-                assert_eq!(numbering.parting(&other), first.map(|index| index as u64));
+                assert_eq!(numbering.parting(&other), first.map(|index| Index(index as u64)));
             }
         }
     }

@@ -322,7 +322,7 @@ impl<'a> Actor<'a> {
     /// Retracts some of the texts that the authority says are the user's, from any of their stays.
     async fn retract_some(&mut self, stream: StreamId) -> Result<(), Error> {
         let shown = self.handle.read(stream, Window::NONE).await?.stream;
-        let from = self.cast.stage.dice.within(0..shown.indexes().end);
+        let from = self.cast.stage.dice.within(0..shown.indexes().end.0);
         for content in self.handle.retractions(&shown, from).await?.into_iter().take(3) {
             self.submit(vec![self.handle.sign(stream, content).await?]).await?;
         }

@@ -27,7 +27,7 @@ pub fn replays(
     let mut step = |commit: &Commit| -> Result<(), ReplayError> {
         let cited = commit.entry().and_then(|it| commits.get(it.content.cites()? as usize));
         ledger.replay_under((chain, wide), commit.slot(), cited.map(|it| it.slot().facts()))?;
-        owed.read(commit.index(), commit.slot())
+        owed.read(commit.index().0, commit.slot())
     };
     commits.iter().try_for_each(|commit| {
         let (stream, position) = (first.stream, commit.position());

@@ -52,8 +52,10 @@ impl Seen {
     fn summary(&self) -> String {
         let (kind, heads) = match self {
             Self::NoAccess(_) => ("a refusal", Vec::new()),
-            Self::Snapshot(all) => ("a snapshot", all.iter().map(VerifiedStream::head).collect()),
-            Self::Page { stream, .. } => ("a page", vec![stream.head()]),
+            Self::Snapshot(all) => {
+                ("a snapshot", all.iter().map(VerifiedStream::signed_head).collect())
+            }
+            Self::Page { stream, .. } => ("a page", vec![stream.signed_head()]),
             Self::Roster { head, .. } => ("a roster", vec![*head]),
             Self::Delivery { head, .. } => ("commits", vec![*head]),
             Self::Chain(_) => ("a chain", Vec::new()),

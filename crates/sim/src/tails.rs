@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use guildhall_client::{Error, Event, Group, Origin, Session, View};
-use guildhall_protocol::{StreamId, TailMode};
+use guildhall_protocol::{Numbering, StreamId, TailMode};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
@@ -111,6 +111,8 @@ impl App {
                 record.see(&self.handle, began, Seen::Snapshot(snapshot.streams().to_vec()));
             }
             Event::Commits { stream, head, commits, mut notices, origin } => {
+                // These runs declare no loss.
+                let head = Numbering::default().signed_head(head);
                 // A page has every message, whatever the tail's mode.
                 let is_page = origin != Origin::Tail && !commits.is_empty();
                 let mode =

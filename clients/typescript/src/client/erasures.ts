@@ -1,13 +1,16 @@
 // Purges and retractions are the only writes that are repeated unasked, since nothing reverses them.
 
+import { isChannel } from "../rules/channels.js";
 import { signEntry } from "../rules/entry.js";
 import { hash } from "../rules/hashes.js";
 import type { Range } from "../rules/positions.js";
+import { newest } from "../rules/window.js";
 import { admitterOf, type Commit } from "../verify/slots.js";
 import type { Snapshot, StreamView } from "../verify/snapshot.js";
 import type { Addressed } from "../wire/entries.js";
 import type { Hash, Role } from "../wire/state.js";
 import { Scope } from "./courier/scope.js";
+import { Refused } from "./errors.js";
 import { ERASED_TEXTS_MAX } from "./record/erased.js";
 import { meant } from "./record/item.js";
 import { eraseAgain, noteCommit, purges } from "./record/notes.js";
@@ -41,14 +44,37 @@ export class Erasures {
   }
 
   /** The same, and those that a snapshot gives a reason for. A failure leaves them for the next. */
-  async review({ streams, statement }: Snapshot): Promise<void> {
+  async review(snapshot: Snapshot): Promise<void> {
     const { erased, chain, breaks } = this.parts.requester;
-    erased.trim(statement.value.time);
+    erased.trim(snapshot.statement.value.time);
     if (!chain?.current.loss && breaks === 0) return;
+    const streams = [...snapshot.streams, ...(await this.readUnfollowed(snapshot).catch(() => []))];
     for (const { state, member } of streams) this.revive(state.head.stream, member.role);
     await this.repeat()?.catch(() => {});
     for (const view of streams) await this.search(view).catch(() => {});
     await this.repeat()?.catch(() => {});
+  }
+
+  /** Reads the channels that `snapshot` lacks, if a loss may have changed what the user did there. */
+  async readUnfollowed(snapshot: Snapshot): Promise<StreamView[]> {
+    const [{ erased, fates, losses }, views] = [this.parts.requester, [] as StreamView[]];
+    const watched = erased.saved().flatMap(([id]) => (erased.searchStart(id, losses.numbering(id)) === null ? [] : id));
+    for (const stream of new Set([...fates.inDoubt(), ...watched])) {
+      const view =
+        snapshot.streams.every(({ state }) => state.head.stream !== stream) &&
+        (await this.readChannel(stream, snapshot));
+      if (view) views.push(view);
+    }
+    return views;
+  }
+
+  /** Undefined unless it is a channel that the user can read. */
+  async readChannel(stream: Hash, { streams }: Snapshot): Promise<StreamView | undefined> {
+    if (!isChannel(stream) || streams.length === 0) return undefined;
+    return this.parts.reader.read(stream, newest(0), never()).catch((error: unknown) => {
+      if (!(error instanceof Refused && error.refusal === "NoAccess")) throw error;
+      return undefined;
+    });
   }
 
   /** Has the erasures be due again that were refused for want of what the user has now. */

@@ -55,6 +55,7 @@ impl Courier<'_> {
         let snapshot = loop {
             review.breaks = group.reader().breaks;
             let (snapshot, _) = Opener::bare().snapshot(group).await?;
+            group.read_unfollowed(&snapshot).await?;
             if review.breaks == group.reader().breaks {
                 break snapshot;
             }
@@ -97,7 +98,10 @@ impl Courier<'_> {
         breaks: u64,
     ) -> Result<(), Error> {
         let (group, mut shown) = (self.group, None);
-        if snapshot.stream(stream).is_some() && !queue.is_empty() {
+        if !queue.is_empty()
+            && (snapshot.stream(stream).is_some()
+                || group.read_channel(stream, snapshot).await?.is_some())
+        {
             self.read_for(stream, queue, breaks).await?;
             // Leaving and coming back meanwhile would have hidden pages without a word.
             shown = Some(group.read(stream, Window::NONE).await?.stream);

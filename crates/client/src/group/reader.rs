@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use guildhall_protocol::limits::PAGE_SLOTS_MAX;
-use guildhall_protocol::{Markers, StreamId, TailMode};
+use guildhall_protocol::{Index, Markers, StreamId, TailMode};
 use tokio::sync::watch;
 
 use crate::Group;
@@ -58,7 +58,7 @@ impl Reader {
     /// Drops the heads of `stream` that `tenure` signed, and has it delivered again from `index`.
     pub fn rewind(&mut self, stream: StreamId, tenure: u32, index: u64) {
         self.heads.forget_tenure(stream, tenure);
-        self.deliver_again(stream, self.losses.numbering(stream).position(index));
+        self.deliver_again(stream, self.losses.numbering(stream).position(Index(index)));
     }
 
     pub fn deliver_again(&mut self, stream: StreamId, position: u64) {

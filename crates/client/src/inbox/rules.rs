@@ -1,6 +1,8 @@
 //! How a stream's unread messages are counted. `vectors/unread.json` holds both clients to this.
 
-use guildhall_protocol::{Class, Counts, Markers, Numbering, Positions, StreamId, Time, loss_of};
+use guildhall_protocol::{
+    Class, Counts, Index, Markers, Numbering, Positions, StreamId, Time, loss_of,
+};
 
 /// How many of a stream's last runs between losses get a marker of their own.
 const RUNS_MARKED: usize = 3;
@@ -44,7 +46,8 @@ pub fn first_unread(markers: &Markers, stream: StreamId, numbering: &Numbering) 
 
 /// The positions from the marker on, and after the user's admission at the index `joined`.
 pub fn unread_range(numbering: &Numbering, marker: u64, joined: u64, size: u64) -> Positions {
-    numbering.position(numbering.index(marker).max(joined + 1))..numbering.position(size)
+    numbering.position(numbering.index(marker).max(Index(joined + 1)))
+        ..numbering.position(Index(size))
 }
 
 /// By the header of the first unread commit.

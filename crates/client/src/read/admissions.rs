@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use guildhall_protocol::limits::READS_MAX;
 use guildhall_protocol::verify::{Commit, Lie, VerifiedSnapshot, VerifiedStream};
-use guildhall_protocol::{Member, PublicKey, Refusal, StreamId, Window};
+use guildhall_protocol::{Index, Member, PublicKey, Refusal, StreamId, Window};
 
 use crate::group::Reader;
 use crate::state::heads::SignedHead;
@@ -15,8 +15,8 @@ use crate::{Error, Group};
 /// has no start of its own, and if the floor stops it, its page has the commit there.
 pub(crate) fn wanted_from(window: Window, shown: &VerifiedStream, page: &[Commit]) -> u64 {
     match (window, page.first()) {
-        (Window::MessagesBefore { .. }, Some(first)) => first.index(),
-        _ => window.within(0..shown.indexes().end).start,
+        (Window::MessagesBefore { .. }, Some(first)) => first.index().0,
+        _ => window.within(0..shown.indexes().end.0).start,
     }
 }
 
@@ -34,7 +34,7 @@ impl Group {
         let Some(chain) = self.chain().filter(|_| !new.is_empty()) else { return Ok(()) };
         let statement = Arc::new(snapshot.statement().clone());
         let admit = async |circle: &VerifiedStream| {
-            let head = SignedHead { head: circle.head(), statement: statement.clone() };
+            let head = SignedHead { head: circle.signed_head(), statement: statement.clone() };
             let signer = self.admitter(circle, circle.page(), head.clone()).await?;
             let knowledge = &mut *self.knowledge();
             if knowledge.may_have_lost(&head) {
@@ -111,7 +111,7 @@ impl Group {
         head: SignedHead,
     ) -> Result<PublicKey, Error> {
         let joined = shown.stored_member().joined;
-        let find = |page: &[Commit]| page.iter().find(|it| it.index() == joined).cloned();
+        let find = |page: &[Commit]| page.iter().find(|it| it.index() == Index(joined)).cloned();
         let commit = match find(page) {
             Some(commit) => commit,
             None => {

@@ -141,7 +141,7 @@ impl Anchors {
                 heads.set_aside(&mut snapshot);
             }
             for stream in snapshot.streams() {
-                let new = SignedHead { head: stream.head(), statement: signed.clone() };
+                let new = SignedHead { head: stream.signed_head(), statement: signed.clone() };
                 heads.agree(verifier.chain, &new)?;
                 hold_to_heads(heads, stream)?;
             }
@@ -176,7 +176,7 @@ impl Anchors {
                 // Its head waits for `Group::admit_circles`.
                 continue;
             }
-            let new = SignedHead { head: stream.head(), statement: kept.clone() };
+            let new = SignedHead { head: stream.signed_head(), statement: kept.clone() };
             let from = self.proven.binary_search_by_key(&id, |old| old.head.stream);
             let from = from.ok().map(|at| self.proven[at].head).filter(|it| it.position >= floor);
             knowledge.reader.heads.hide(id, floor);

@@ -12,8 +12,8 @@ use futures::future::BoxFuture;
 use guildhall_protocol::limits::READS_MAX;
 use guildhall_protocol::verify::{AuthorCheck, Commit, Lie};
 use guildhall_protocol::{
-    Chain, Claim, Facts, Head, Ledger, Owed, Positions, ReplayError, Roots, State, StreamId, Tip,
-    Window,
+    Chain, Claim, Facts, Head, Index, Ledger, Owed, Positions, ReplayError, Roots, State, StreamId,
+    Tip, Window,
 };
 
 use crate::parallel::in_parallel;
@@ -85,9 +85,11 @@ impl Group {
             return match outcome {
                 // What was replayed before a loss need not be what the stream has after it.
                 _ if breaks != self.reader().breaks => continue,
-                Err(Error::AuditFailed { position: at, fault }) => Err(failed(position(at), fault)),
+                Err(Error::AuditFailed { position: at, fault }) => {
+                    Err(failed(position(Index(at)), fault))
+                }
                 Err(Error::HistoryHidden { floor }) => {
-                    Err(Error::HistoryHidden { floor: position(floor) })
+                    Err(Error::HistoryHidden { floor: position(Index(floor)) })
                 }
                 outcome => outcome.map(|(audit, _)| audit),
             };
@@ -105,15 +107,15 @@ impl Group {
             (None, Owed::default(), AuditProgress::default());
         loop {
             let readable = self.read(stream, Window::NONE).await?.stream.indexes();
-            if readable.start > 0 {
-                return Err(Error::HistoryHidden { floor: readable.start });
+            if readable.start > Index(0) {
+                return Err(Error::HistoryHidden { floor: readable.start.0 });
             }
             let wide = match stream.is_channel() {
                 true => Some(self.audit_group_wide(tasks).await?),
                 false => None,
             };
-            let left = progress.total..readable.end;
-            let stuck = std::mem::replace(&mut progress.total, readable.end) == readable.end;
+            let left = progress.total..readable.end.0;
+            let stuck = std::mem::replace(&mut progress.total, readable.end.0) == readable.end.0;
             let pages_max = tasks.div_ceil(2).min(READS_MAX);
             let parts =
                 read_ahead::pages(self.clone(), Audited(stream), left, pages_max).map(|part| {
@@ -172,7 +174,7 @@ impl Group {
             part.error = Some(error);
         }
         if let Some(second) = part.commits.iter().find(|commit| live.repeats(commit)) {
-            part.error = Some(failed(second.index(), Lie::Entry));
+            part.error = Some(failed(second.index().0, Lie::Entry));
         }
         async move {
             let progress = start
@@ -210,7 +212,7 @@ impl Source for Audited {
         let mut cited = BTreeMap::new();
         for commit in &commits {
             let cites = commit.entry().and_then(|entry| entry.content.cites());
-            let Some(position) = cites.filter(|&it| it < commit.index()) else { continue };
+            let Some(position) = cites.filter(|&it| it < commit.index().0) else { continue };
             let facts = match position.checked_sub(start) {
                 Some(index) => commits[index as usize].slot().facts(),
                 None => read(&group, self.0, position, 1).await?[0].slot().facts(),
@@ -236,9 +238,9 @@ async fn read(
 ) -> Result<Vec<Commit>, Error> {
     let window = Window::From { start, count };
     let reading = group.read_with(stream, window, &CheckLater).await?;
-    match reading.page.first().map(Commit::index) == Some(start) {
+    match reading.page.first().map(Commit::index) == Some(Index(start)) {
         true => Ok(reading.page),
-        false => Err(Error::HistoryHidden { floor: reading.stream.indexes().start }),
+        false => Err(Error::HistoryHidden { floor: reading.stream.indexes().start.0 }),
     }
 }
 
@@ -251,9 +253,9 @@ fn step(
 ) -> Result<Vec<Claim>, Error> {
     let position = commit.index();
     let replayed = ledger.replay_under(basis, commit.slot(), part.cited_by(commit));
-    let (header, hashes) = replayed.map_err(|error| failed(position, error))?;
+    let (header, hashes) = replayed.map_err(|error| failed(position.0, error))?;
     if header != *commit.header() {
-        return Err(failed(position, Lie::Head));
+        return Err(failed(position.0, Lie::Head));
     }
     let signed = commit.entry().zip(hashes);
     let claims = signed.map(|(entry, hashes)| entry.claims(chain.group(), header.stream, &hashes));
@@ -263,17 +265,17 @@ fn step(
 /// Moves `ledger` past `part`. If the state does not come out as signed, the replay says where.
 fn skim(chain: &Chain, ledger: &mut Ledger, owed: &mut Owed, part: &Part) -> Result<(), Error> {
     for commit in &part.commits {
-        let owing = owed.read(commit.index(), commit.slot());
-        owing.map_err(|error| failed(commit.index(), error))?;
+        let owing = owed.read(commit.index().0, commit.slot());
+        owing.map_err(|error| failed(commit.index().0, error))?;
     }
     let Some((last, before)) = part.commits.split_last() else { return Ok(()) };
     let (mut tree, mut state) = (ledger.tip().tree().clone(), ledger.state().clone());
     before.iter().for_each(|commit| tree.push(commit.id()));
     state.skim(
         chain.group(),
-        part.commits
-            .iter()
-            .filter_map(|it| Some((it.index(), it.header().time, it.entry()?, part.cited_by(it)))),
+        part.commits.iter().filter_map(|it| {
+            Some((it.index().0, it.header().time, it.entry()?, part.cited_by(it)))
+        }),
     );
     let listed = part
         .commits
@@ -282,7 +284,7 @@ fn skim(chain: &Chain, ledger: &mut Ledger, owed: &mut Owed, part: &Part) -> Res
     let roots = Roots { citation: listed.citation, ..state.roots() };
     *ledger = Tip::after(chain.group(), last.header(), tree, roots)
         .and_then(|tip| Ledger::restore(tip, state))
-        .map_err(|fault| failed(last.index(), ReplayError::from(fault)))?;
+        .map_err(|fault| failed(last.index().0, ReplayError::from(fault)))?;
     Ok(())
 }
 
@@ -299,7 +301,7 @@ fn replay(
     });
     if !Claim::all_hold(&claims) {
         let forged = claims.iter().position(|claim| !claim.holds()).unwrap_or_default();
-        return Err(failed(positions[forged], Lie::Author));
+        return Err(failed(positions[forged].0, Lie::Author));
     }
     folded?;
     let withheld = part.commits.iter().filter(|commit| commit.entry().is_none()).count() as u64;

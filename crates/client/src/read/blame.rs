@@ -15,7 +15,7 @@ use guildhall_protocol::limits::READS_MAX;
 use guildhall_protocol::verify::planted;
 use guildhall_protocol::verify::{Commit, Lie};
 use guildhall_protocol::{
-    Addressed, Chain, Content, Entry, Evidence, Head, Operation, Refusal, StreamId, Window,
+    Addressed, Chain, Content, Entry, Evidence, Head, Index, Operation, Refusal, StreamId, Window,
 };
 
 use crate::query::Query;
@@ -154,26 +154,26 @@ impl Inquiry<'_> {
         let reading =
             self.reader.read_indexes(stream, Window::From { start: position, count: 1 }).await?;
         let readable = reading.stream.indexes();
-        if position < readable.start {
-            return self.sealed_below(readable.start, old).await;
+        if position < readable.start.0 {
+            return self.sealed_below(readable.start.0, old).await;
         }
         if reading.page.iter().any(|it| it.id() == id) {
             return Ok(None);
         }
-        let (mut low, mut high) = (readable.start, readable.end - 1);
+        let (mut low, mut high) = (readable.start, Index(readable.end.0 - 1));
         while low < high {
             let middle = low.midpoint(high);
-            match self.commit_at(middle).await?.header().next_tenure() > tenure.number {
+            match self.commit_at(middle.0).await?.header().next_tenure() > tenure.number {
                 true => high = middle,
                 false => low = middle + 1,
             }
         }
         if low == readable.start {
             let disputed = Error::Disputed { stream, position };
-            return self.sealed_below(low, old).await?.ok_or(disputed).map(Some);
+            return self.sealed_below(low.0, old).await?.ok_or(disputed).map(Some);
         }
         // The verifier has held a seal's entry to its place, and to its header's tenure.
-        let seal = self.commit_at(low).await?;
+        let seal = self.commit_at(low.0).await?;
         let is_seal = |entry: &&Entry| {
             matches!(entry.content, Content::Seal { .. })
                 && entry.author == tenure.key
@@ -182,21 +182,21 @@ impl Inquiry<'_> {
         let entry = seal.entry().filter(is_seal).ok_or_else(|| self.forked())?.clone();
         // A true seal can be set on any tree. Only the commit that it names ties the two together,
         // so the disputed position is read again under a head that is proven to hold that commit.
-        let is_sealed = self.commit_at(low - 1).await?.id() == seal.header().previous;
+        let is_sealed = self.commit_at(low.0 - 1).await?.id() == seal.header().previous;
         #[cfg(feature = "planted")]
         let is_sealed = is_sealed || planted::has(planted::Fault::SealOnAnyTree);
-        if !is_sealed || position < low && self.commit_at(position).await?.id() == id {
+        if !is_sealed || position < low.0 && self.commit_at(position).await?.id() == id {
             return Err(self.forked());
         }
-        let error = if position > low {
+        let error = if position > low.0 {
             self.beyond_seal(old, entry)
-        } else if position == low && old.statement.value.request.is_none() {
+        } else if position == low.0 && old.statement.value.request.is_none() {
             // A tail's head may be this very seal, in a slot that the authority has changed.
             Error::Disputed { stream, position }
         } else {
             Error::Lied { server: tenure.server, lie: Lie::Fork }
         };
-        Ok(Some((position.min(low), error)))
+        Ok(Some((position.min(low.0), error)))
     }
 
     /// Nothing below the user's `floor` can be read, so a tenure that ended there is at fault only
@@ -242,7 +242,7 @@ impl Inquiry<'_> {
         let mut page =
             self.reader.read_indexes(self.stream, Window::From { start, count: 1 }).await?.page;
         // Only leaving and coming back meanwhile moves a floor past it.
-        page.pop().filter(|commit| commit.index() == start).ok_or(Refusal::NoAccess.into())
+        page.pop().filter(|commit| commit.index() == Index(start)).ok_or(Refusal::NoAccess.into())
     }
 
     fn forked(&self) -> Error {

@@ -7,8 +7,8 @@ use futures::Stream;
 use guildhall_protocol::limits::{MESSAGE_BYTES_MAX, NAMED_USERS_MAX, PAGE_SLOTS_MAX, READS_MAX};
 use guildhall_protocol::verify::{AuthorCheck, Commit, Lie, VerifiedStream, Verifier};
 use guildhall_protocol::{
-    Ask, Frame, Member, Numbering, Operation, Placed, Positions, PublicKey, Refusal, Request,
-    StreamId, Want, Window,
+    Ask, Frame, Index, Member, Numbering, Operation, Placed, Positions, PublicKey, Refusal,
+    Request, StreamId, Want, Window,
 };
 use tokio::time::Instant;
 
@@ -80,7 +80,7 @@ impl Pages {
             (Direction::Backwards, true) => Window::MessagesBefore { start, end, count },
         };
         let Reading { stream, mut page } = self.group.read(self.stream, window).await?;
-        self.group.check_floor(&stream, &page, stream.numbering().index(start)).await?;
+        self.group.check_floor(&stream, &page, stream.numbering().index(start).0).await?;
         let readable = stream.readable();
         self.left = start.max(readable.start)..end.min(readable.end);
         page.retain(|commit| self.left.contains(&commit.position()));
@@ -170,14 +170,14 @@ impl Question for Read<'_> {
         if let Some(SignedHead { head, .. }) = &self.under {
             let heads = &mut group.reader().heads;
             // A raised floor moves the page past that head, where nothing that is kept vouches for it.
-            let fixed = stream.page().partition_point(|it| it.index() <= head.position);
+            let fixed = stream.page().partition_point(|it| it.index() <= head.index());
             heads.receipts.confirm(self.stream, &stream.page()[..fixed]);
             // Only the answer's own head vouches for a later purge, so the authority is held to it.
             let mut slots = stream.page().iter().map(Commit::slot);
             if slots.any(|it| it.purge().is_some_and(|purge| purge > head.position))
                 && heads.has(self.stream)
             {
-                heads.receipts.insert(SignedHead { head: stream.head(), statement });
+                heads.receipts.insert(SignedHead { head: stream.signed_head(), statement });
             }
         }
         let page = stream.take_page();
@@ -208,7 +208,7 @@ impl<T: Send + 'static, F: Fn(Vec<Commit>) -> T + Clone + Send + 'static> Source
         let count = (end - start) as u32;
         let page = group.read_indexes(self.stream, Window::From { start, count }).await?.page;
         // Only a loss, or leaving and rejoining, can move it meanwhile. Callers must have no hole.
-        let start = self.numbering.position(start);
+        let start = self.numbering.position(Index(start));
         page.first().filter(|first| first.position() == start).ok_or(Refusal::NoAccess)?;
         Ok((page.len() as u64, (self.convert)(page)))
     }
@@ -347,9 +347,9 @@ impl Group {
         let shown = self.read(stream, Window::NONE).await?.stream;
         let (numbering, readable) = (shown.numbering().clone(), shown.indexes());
         let [start, end] = [positions.start, positions.end].map(|it| numbering.index(it));
-        self.check_floor(&shown, &[], start).await?;
+        self.check_floor(&shown, &[], start.0).await?;
         let (start, end) = (start.max(readable.start), end.min(readable.end));
         let (source, tasks) = (Export { stream, numbering, convert }, tasks.clamp(1, READS_MAX));
-        Ok(read_ahead::pages(self.clone(), source, start..end, tasks))
+        Ok(read_ahead::pages(self.clone(), source, start.0..end.0, tasks))
     }
 }

@@ -152,7 +152,7 @@ impl Group {
     async fn roster_unless_lost(&self, stream: StreamId) -> Result<Option<Roster>, Error> {
         let start = self.read(stream, Window::NONE).await?.stream;
         let breaks = self.reader().breaks;
-        let (mut head, mut root) = (start.head(), start.tip().roots().roster);
+        let (mut head, mut root) = (start.signed_head(), start.tip().roots().roster);
         let mut members = MerkleMap::default();
         let count = start.tip().roots().members;
         let parts = count.div_ceil(PART_ROWS).clamp(1, PARTS_MAX);
@@ -166,7 +166,7 @@ impl Group {
             }
         }
         let mut settings = Settings::clone(start.settings());
-        let meanwhile = start.readable().end..start.numbering().position(head.position + 1);
+        let meanwhile = start.readable().end..start.numbering().position(head.index() + 1);
         let pages = self.pages(stream, meanwhile, Direction::Forwards, PAGE_SLOTS_MAX);
         let commits = pages.all().await;
         // Rows from before a loss may be of commits that no replay has.
@@ -235,7 +235,7 @@ fn clear_purged_names(members: &mut MerkleMap<Member>, commits: &[Commit]) {
 /// Repeats a commit's effect on a roster whose rows may show it already. The fold cannot do this:
 /// it needs the exact state before the commit.
 fn repeat(members: &mut MerkleMap<Member>, settings: &mut Settings, commit: &Commit) {
-    let (Some(entry), joined) = (commit.entry(), commit.index()) else { return };
+    let (Some(entry), joined) = (commit.entry(), commit.index().0) else { return };
     if let Some(after) = settings.after(entry, joined) {
         *settings = after;
     }

@@ -12,7 +12,11 @@ const RECEIPTS_MAX: usize = 32;
 impl Group {
     /// Fails unless every receipt from the floor of `shown` to its head is part of its history.
     pub(crate) async fn check_receipts(&self, shown: &VerifiedStream) -> Result<(), Error> {
-        self.check_receipts_in(shown.id(), shown.stored_member().floor..shown.head().position).await
+        self.check_receipts_in(
+            shown.id(),
+            shown.stored_member().floor..shown.signed_head().position,
+        )
+        .await
     }
 
     /// The same for those at `positions`, and any before them that are not hidden. It fails with

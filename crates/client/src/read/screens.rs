@@ -44,7 +44,7 @@ pub(crate) async fn complete(
     screen: Window,
     page: &mut Vec<Commit>,
 ) -> Result<(), Error> {
-    let wanted = screen.within(stream.indexes());
+    let wanted = stream.within(screen);
     loop {
         let count = lacking(screen, page);
         let missing = [wanted.start, page.first().map_or(wanted.end, Commit::index)];

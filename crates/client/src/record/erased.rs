@@ -59,6 +59,10 @@ impl Erased {
         })
     }
 
+    pub fn streams(&self) -> impl Iterator<Item = StreamId> {
+        self.streams.keys().copied()
+    }
+
     /// From where `stream` must be searched, if a loss has taken the place of one of its texts.
     pub fn search_start(&self, stream: StreamId, numbering: &Numbering) -> Option<u64> {
         let watch = self.streams.get(&stream)?;

@@ -1,6 +1,6 @@
 //! Which of the record's writes the declared losses have left.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use guildhall_protocol::{Chain, Hash, Numbering, Refusal, StreamId, Time};
@@ -86,6 +86,19 @@ impl Record {
         let all =
             self.all().iter().filter(|it| it.kind == Kind::Message).flat_map(|it| &it.landings);
         all.filter(|it| it.stream == stream).map(|it| (it.position, it.time)).collect()
+    }
+
+    /// The streams with a write whose fate only a read can tell, or with an erasure that is still owed.
+    pub fn in_doubt(&self, sight: Sight<'_>) -> BTreeSet<StreamId> {
+        let is_in_doubt = |it: &&Arc<Outgoing>| match sight.fate(it) {
+            Some((Fate::Unseen | Fate::Doubtful, _)) => true,
+            fate => {
+                it.is_erasure()
+                    && (sight.is_due(it)
+                        || !it.is_told && fate.is_some_and(|it| it.0 == Fate::Lost))
+            }
+        };
+        self.all().iter().filter(is_in_doubt).map(|it| it.stream).collect()
     }
 
     /// The erasures in `stream` whose repeat has failed for want of the user's place or role.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use guildhall_protocol::verify::{Commit, VerifiedSnapshot};
 use guildhall_protocol::{
-    Addressed, Chain, Class, Content, Entry, Member, PublicKey, Refusal, StreamId, index_of,
+    Addressed, Chain, Class, Content, Entry, Index, Member, PublicKey, Refusal, StreamId, index_of,
 };
 
 use super::item::{Landing, Outgoing, Status};
@@ -78,7 +78,8 @@ impl Record {
         for (join, _) in joins.iter().zip(snapshot.refusals()).filter(|it| it.1.is_none()) {
             let Some(shown) = snapshot.stream(join.stream) else { continue };
             let Member { joined, joined_at: time, .. } = *shown.stored_member();
-            let (record, position) = (chain.current().record, shown.numbering().position(joined));
+            let (record, position) =
+                (chain.current().record, shown.numbering().position(Index(joined)));
             self.note_receipt(join, Landing { position, time, stream: join.stream, record });
             self.trim();
         }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use guildhall_protocol::verify::Commit;
-use guildhall_protocol::{Chain, Entry, Head, Modes, Numbering, StreamId, TailMode};
+use guildhall_protocol::{Chain, Entry, Modes, Numbering, PlacedHead, StreamId, TailMode};
 
 use crate::session::start::{Admission, Start};
 use crate::state::cursor::Cursors;
@@ -213,7 +213,7 @@ impl Delivery {
     pub fn deliver(
         &mut self,
         start: u64,
-        head: Head,
+        head: PlacedHead,
         mut commits: Vec<Commit>,
         origin: Origin,
         mode: TailMode,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use guildhall_protocol::verify::{Commit, VerifiedSnapshot};
-use guildhall_protocol::{Head, Positions, StreamId, Tenure};
+use guildhall_protocol::{PlacedHead, Positions, StreamId, Tenure};
 
 /// What a [`crate::Session`] yields.
 #[derive(Clone, Debug)]
@@ -17,8 +17,8 @@ pub enum Event {
     Commits {
         /// The stream.
         stream: StreamId,
-        /// How far the session has now got, as a [position](Commit::position).
-        head: Head,
+        /// How far the session has now got.
+        head: PlacedHead,
         /// The commits.
         commits: Vec<Commit>,
         /// In a light session, the changes of settings and the user's removal that

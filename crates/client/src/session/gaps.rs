@@ -2,7 +2,7 @@
 
 use guildhall_protocol::limits::READS_MAX;
 use guildhall_protocol::verify::Commit;
-use guildhall_protocol::{Positions, Window};
+use guildhall_protocol::{Index, Positions, Window};
 
 use crate::read::read_ahead::{ReadAhead, Source};
 use crate::state::heads::SignedHead;
@@ -40,10 +40,10 @@ impl Source for Gap {
             false => Window::From { start, count: (end - start) as u32 },
         };
         let mut page = group.read_under(self.head, window).await?;
-        if page.first().is_none_or(|first| first.index() != start) {
+        if page.first().is_none_or(|first| first.index() != Index(start)) {
             page.clear();
         }
-        Ok((page.last().map_or(0, |last| last.index() + 1 - start), page))
+        Ok((page.last().map_or(0, |last| last.index() + 1 - Index(start)), page))
     }
 }
 

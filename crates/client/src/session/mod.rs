@@ -20,7 +20,9 @@ use std::sync::Arc;
 
 use futures::future::RemoteHandle;
 use guildhall_protocol::verify::{Commit, Follower, VerifiedSnapshot, VerifiedStream};
-use guildhall_protocol::{Entry, Head, Positions, Refusal, StreamId, TailMode, Window, index_of};
+use guildhall_protocol::{
+    Entry, Head, Numbering, Positions, Refusal, StreamId, TailMode, Window, index_of,
+};
 use tokio::time::Instant;
 
 use crate::parallel::spawn;
@@ -292,10 +294,10 @@ impl Session {
         self.delivery.tell(Event::Snapshot(snapshot.clone()));
         let mut newest = Vec::new();
         for (stream, page) in snapshot.streams().iter().zip(pages) {
-            let (id, head) = (stream.id(), stream.head());
+            let (id, head) = (stream.id(), stream.signed_head());
             let start = |window: &Window| match window.skips() {
                 true => page.first().map_or(stream.indexes().end, Commit::index),
-                false => window.within(stream.indexes()).start,
+                false => stream.within(*window).start,
             };
             let screen = screens.get(&id).map(start);
             let counted = page
@@ -336,7 +338,7 @@ impl Session {
         screen: Option<u64>,
         is_resumed: bool,
     ) {
-        let (id, head, numbering) = (stream.id(), stream.head(), stream.numbering());
+        let (id, head, numbering) = (stream.id(), stream.signed_head(), stream.numbering());
         let Positions { start: floor, end } = stream.readable();
         let (first, joined) = (stream.first_joined(), stream.member().joined);
         let admission = Admission { floor, first, joined, end };
@@ -378,16 +380,14 @@ impl Session {
     }
 
     /// The cursor moves as in `mode`. In a full one, nothing is left to a later session.
-    fn deliver_as(&mut self, mode: TailMode, mut head: Head, commits: Vec<Commit>, origin: Origin) {
+    fn deliver_as(&mut self, mode: TailMode, head: Head, commits: Vec<Commit>, origin: Origin) {
         if self.group.note_commits(self.breaks, &commits) {
             self.erasing = self.group.review_erasures_aside(self.snapshot.clone());
         }
         // Finding a stream costs a search, which a group with no loss is spared.
-        if self.snapshot.streams().first().is_some_and(|it| !it.numbering().is_plain())
-            && let Some(stream) = self.snapshot.stream(head.stream)
-        {
-            head.position = stream.numbering().position(head.position);
-        }
+        let shown = self.snapshot.streams().first().filter(|it| !it.numbering().is_plain());
+        let shown = shown.and_then(|_| self.snapshot.stream(head.stream));
+        let head = shown.map_or(&Numbering::default(), |it| it.numbering()).place_head(head);
         let start = self.cursors.insert(head.stream, head.position + 1);
         let start = start.unwrap_or(head.position + 1);
         self.delivery.deliver(start, head, commits, origin, mode);

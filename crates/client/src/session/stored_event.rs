@@ -2,7 +2,7 @@
 
 use guildhall_protocol::verify::{Commit, VerifiedStream};
 use guildhall_protocol::{
-    CommitId, Entry, Head, Member, Placed, Positions, PublicKey, Settings, StreamId, Time,
+    CommitId, Entry, Member, Placed, PlacedHead, Positions, PublicKey, Settings, StreamId, Time,
 };
 use serde::{Deserialize, Serialize};
 
@@ -12,14 +12,32 @@ use crate::Event;
 #[allow(missing_docs)]
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum StoredEvent {
-    Snapshot { time: Time, streams: Vec<StoredStream> },
-    Commits { stream: StreamId, head: Head, commits: Vec<StoredCommit>, notices: Vec<StoredCommit> },
-    Newest { stream: StreamId, commits: Vec<StoredCommit> },
+    Snapshot {
+        time: Time,
+        streams: Vec<StoredStream>,
+    },
+    Commits {
+        stream: StreamId,
+        head: PlacedHead,
+        commits: Vec<StoredCommit>,
+        notices: Vec<StoredCommit>,
+    },
+    Newest {
+        stream: StreamId,
+        commits: Vec<StoredCommit>,
+    },
     CaughtUp,
     StreamAdded(StreamId),
     StreamRemoved(StreamId),
-    Lost { stream: StreamId, positions: Positions },
-    Handoff { tenure: u32, server: PublicKey, copied: Option<Time> },
+    Lost {
+        stream: StreamId,
+        positions: Positions,
+    },
+    Handoff {
+        tenure: u32,
+        server: PublicKey,
+        copied: Option<Time>,
+    },
     Reachable(bool),
     Offers,
 }

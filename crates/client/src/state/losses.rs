@@ -4,7 +4,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use guildhall_protocol::{Chain, Hash, Head, Numbering, Signed, Statement, StreamId, index_of};
+use guildhall_protocol::{
+    Chain, Hash, Head, Index, Numbering, Signed, Statement, StreamId, index_of,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::state::heads::{Heads, SignedHead};
@@ -38,7 +40,7 @@ pub(crate) type Aside = (Place, Head, Arc<Signed<Statement>>);
 /// two positions, so that the cursor lies before a hole there, which is still to be told.
 pub(crate) fn brought_back(old: &Numbering, new: &Numbering) -> Option<u64> {
     let [was, is] = old.parting(new).map(|index| [old, new].map(|it| it.position(index)))?;
-    (is <= old.position(index_of(u64::MAX))).then_some(was.min(is))
+    (is <= old.position(Index(index_of(u64::MAX)))).then_some(was.min(is))
 }
 
 /// See the module.

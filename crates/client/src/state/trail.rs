@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use guildhall_protocol::{Chain, Numbering, Positions, StreamId, Time, loss_of};
+use guildhall_protocol::{Chain, Index, Numbering, Positions, StreamId, Time, loss_of};
 use serde::{Deserialize, Serialize};
 
 use crate::state::progress::Cursor;
@@ -93,7 +93,8 @@ impl Trail {
     /// before the stream's first position or beyond its last loss number, where it has no hole to show.
     pub fn settle_shown(&mut self, loss: u32, numbering: &Numbering) -> Vec<Positions> {
         let last = self.dates.last().map_or(0, |it| it.0);
-        let lost = [0..numbering.position(0), first_of(loss + 1)..first_of(loss_of(last) + 1)];
+        let lost =
+            [0..numbering.position(Index(0)), first_of(loss + 1)..first_of(loss_of(last) + 1)];
         let lost = lost.into_iter().filter(|it| self.has_met(it)).collect();
         self.dates.retain(|it| numbering.has(it.0));
         (self.loss, self.edition) = (loss, self.edition + 1);

@@ -6,7 +6,9 @@ use futures::future::{BoxFuture, RemoteHandle};
 use futures::{FutureExt, StreamExt, stream};
 use guildhall_protocol::limits::{PAGE_SLOTS_MAX, READS_MAX};
 use guildhall_protocol::verify::{Commit, VerifiedSnapshot, VerifiedStream};
-use guildhall_protocol::{Addressed, Class, Content, Entry, Hash, Positions, Role, StreamId};
+use guildhall_protocol::{
+    Addressed, Class, Content, Entry, Hash, Positions, Refusal, Role, StreamId, Window,
+};
 
 use crate::courier::{Courier, Scope};
 use crate::group::Knowledge;
@@ -45,11 +47,12 @@ impl Group {
     ) -> BoxFuture<'a, ()> {
         Box::pin(async {
             self.writes().erased.trim(snapshot.time());
-            for shown in snapshot.streams() {
+            let channels = self.read_unfollowed(snapshot).await.unwrap_or_default();
+            for shown in snapshot.streams().iter().chain(&channels) {
                 self.revive_erasures(shown.id(), shown.stored_member().role);
             }
             let _ = self.repeat_erasures().await;
-            for shown in snapshot.streams() {
+            for shown in snapshot.streams().iter().chain(&channels) {
                 let _ = self.search_erased(shown).await;
             }
             let _ = self.repeat_erasures().await;
@@ -63,6 +66,40 @@ impl Group {
     ) -> Option<RemoteHandle<()>> {
         let group = self.clone();
         self.has_met_loss().then(|| spawn(async move { group.review_erasures(&snapshot).await }))
+    }
+
+    /// Reads the channels that `snapshot` lacks, if a loss may have changed what the user did there.
+    pub(crate) async fn read_unfollowed(
+        &self,
+        snapshot: &VerifiedSnapshot,
+    ) -> Result<Vec<VerifiedStream>, Error> {
+        let mut wanted = self.with_record(|record, sight| record.in_doubt(sight));
+        {
+            let Knowledge { reader, writes, .. } = &*self.knowledge();
+            wanted.extend(writes.erased.streams().filter(|it| {
+                writes.erased.search_start(*it, &reader.losses.numbering(*it)).is_some()
+            }));
+        }
+        let mut channels = Vec::new();
+        for stream in wanted.into_iter().filter(|it| snapshot.stream(*it).is_none()) {
+            channels.extend(self.read_channel(stream, snapshot).await?);
+        }
+        Ok(channels)
+    }
+
+    /// `None` unless it is a channel that the user can read.
+    pub(crate) async fn read_channel(
+        &self,
+        stream: StreamId,
+        snapshot: &VerifiedSnapshot,
+    ) -> Result<Option<VerifiedStream>, Error> {
+        if !stream.is_channel() || snapshot.streams().is_empty() {
+            return Ok(None);
+        }
+        match self.read(stream, Window::NONE).await {
+            Err(Error::Refused(Refusal::NoAccess)) => Ok(None),
+            reading => Ok(Some(reading?.stream)),
+        }
     }
 
     /// Has the erasures be due again that were refused for want of what the user has now.

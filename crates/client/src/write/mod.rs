@@ -303,7 +303,7 @@ impl Group {
         let reason = match commit.map(|commit| commit.entry()) {
             None if position < read.stream.readable().start => {
                 let index = read.stream.numbering().index(position);
-                match self.retractions(&read.stream, index).await?.into_iter().next() {
+                match self.retractions(&read.stream, index.0).await?.into_iter().next() {
                     Some(retraction) if retraction.purges(position) => return Ok(retraction),
                     _ => Unretractable::BelowFloor,
                 }

@@ -257,7 +257,8 @@ impl Group {
         let mut left = shown.indexes();
         while time > 0 && !left.is_empty() {
             let start = left.start.midpoint(left.end);
-            let page = self.read_indexes(stream, Window::From { start, count: 1 }).await?.page;
+            let page =
+                self.read_indexes(stream, Window::From { start: start.0, count: 1 }).await?.page;
             match page.first().is_some_and(|commit| commit.header().time < time) {
                 true => left.start = start + 1,
                 false => left.end = start,

@@ -97,7 +97,7 @@ impl Group {
             Some(entry) => self.member(stream, entry.author).await?,
             None => None,
         };
-        Ok(read.stream.settings().namings.iter().any(|it| is_at(*it, commit.index()))
+        Ok(read.stream.settings().namings.iter().any(|it| is_at(*it, commit.index().0))
             || author.is_some_and(|it| is_at(it.naming, position)))
     }
 }

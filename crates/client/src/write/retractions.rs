@@ -3,7 +3,7 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use guildhall_protocol::limits::{OWN_SLOTS, READS_MAX};
 use guildhall_protocol::verify::{Receipt, VerifiedStream};
-use guildhall_protocol::{Content, Operation, Refusal, Role, StreamId, Window};
+use guildhall_protocol::{Content, Index, Operation, Refusal, Role, StreamId, Window};
 
 use crate::query::Query;
 use crate::question::Routing;
@@ -16,7 +16,7 @@ impl Group {
         // Also those that a loss has taken.
         self.writes().record.withdraw_texts(|it| it == stream);
         let shown = self.read(stream, Window::NONE).await?.stream;
-        let starts = stream::iter((0..shown.indexes().end).step_by(OWN_SLOTS));
+        let starts = stream::iter((0..shown.indexes().end.0).step_by(OWN_SLOTS));
         let found = starts.map(|from| self.retractions(&shown, from)).buffered(READS_MAX / 2);
         let retractions = found.try_concat().await?;
         self.write_all(stream, &retractions).await.map(|()| retractions.len())
@@ -49,7 +49,7 @@ impl Group {
             verifier.own(ask, signed)
         });
         let retraction = |(index, salt_hash)| Content::Retract {
-            position: shown.numbering().position(index),
+            position: shown.numbering().position(Index(index)),
             salt_hash,
         };
         Ok(self.exchange(&mut query).await?.into_iter().map(retraction).collect())

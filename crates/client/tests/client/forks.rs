@@ -123,7 +123,7 @@ fn the_heads_of_two_calls_at_once_must_be_of_one_history() {
         forget(&mut world);
         world.post(3).await;
         group.read(world.stream, Window::NONE).await.unwrap();
-        assert_eq!(early.await.unwrap().stream.head().position, lost);
+        assert_eq!(early.await.unwrap().stream.signed_head().position, lost);
         assert_eq!(forkers(group.snapshot().await.err()), [0, 0]);
     });
 }

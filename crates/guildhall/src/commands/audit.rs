@@ -28,7 +28,7 @@ impl Audit {
         let style =
             ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} commits, {eta} left");
         // It draws on standard error, and only if that is a terminal.
-        let bar = ProgressBar::new(visit.state().indexes().end)
+        let bar = ProgressBar::new(visit.state().indexes().end.0)
             .with_style(style.expect("the template is valid"))
             .with_finish(ProgressFinish::AndClear);
         let report = move |progress: AuditProgress| {
@@ -38,7 +38,7 @@ impl Audit {
         let audit = visit.group.audit(visit.stream, process::cores()?, report).await?;
         let AuditProgress { commits, signatures, withheld, .. } = audit.progress;
         let (mut head, members) = (audit.head, audit.state.roster.len());
-        head.position = visit.state().numbering().position(head.position);
+        head.position = visit.state().numbering().position(head.index());
         for first in &audit.state.settings.losses {
             account.output.note(format_args!(
                 "A declared loss took any commits from position {first} to its slot."

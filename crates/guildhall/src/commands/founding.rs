@@ -106,7 +106,7 @@ async fn is_in_use(group: &Group) -> Result<bool, Error> {
         return Ok(true);
     }
     match group.snapshot().await {
-        Ok(snapshot) => Ok(snapshot.streams().iter().map(|it| it.indexes().end).sum::<u64>() > 1),
+        Ok(snapshot) => Ok(snapshot.streams().iter().map(|it| it.indexes().end.0).sum::<u64>() > 1),
         Err(Error::NotMember) => Ok(false),
         Err(error) => Err(error),
     }

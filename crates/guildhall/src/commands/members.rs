@@ -4,7 +4,7 @@ use std::fmt;
 
 use guildhall_protocol::limits::LISTING_ROWS_MAX;
 use guildhall_protocol::verify::Rows;
-use guildhall_protocol::{Content, MapName, PublicKey, Role, Time};
+use guildhall_protocol::{Content, Index, MapName, PublicKey, Role, Time};
 use serde_json::json;
 
 use super::{saved, saved_about};
@@ -154,8 +154,8 @@ async fn roster(account: &mut Account, place: &Place) -> Outcome {
             user,
             name: if has_names { Some(&member.profile.name) } else { names.get(user) },
             role: role_name(member.role),
-            joined: position(member.joined),
-            floor: position(member.floor),
+            joined: position(Index(member.joined)),
+            floor: position(Index(member.floor)),
             home: member.profile.home,
             since: member.joined_at,
         }))?;

@@ -110,7 +110,7 @@ pub async fn hand_off(stage: &mut Stage) -> anyhow::Result<()> {
 pub async fn sealed(stage: &mut Stage) -> anyhow::Result<()> {
     let snapshot = stage.owner().snapshot().await?;
     let stream = &snapshot.streams()[0];
-    let (head, header) = (stream.head(), stream.header());
+    let (head, header) = (stream.signed_head(), stream.header());
     ensure!(stream.settings().seal == Some(head.position), "the head is no seal");
     stage.check_head(head.position - 1, header.previous)?;
     stage.saved(head.position, head.id)

@@ -99,7 +99,7 @@ impl Stage {
                 ids.iter().try_for_each(|id| self.cluster.start(*id))?;
                 self.cluster.wait_until_serving(ids, START_LIMIT).await?;
                 times.push(milliseconds(began.elapsed()));
-                let head = self.owner().snapshot().await?.streams()[0].head();
+                let head = self.owner().snapshot().await?.streams()[0].signed_head();
                 self.check_head(head.position, head.id)?;
             }
             print_row(name, "ms", times);

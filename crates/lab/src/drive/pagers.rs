@@ -138,10 +138,10 @@ impl Reader<'_> {
         let index = |position| reading.stream.numbering().index(position);
         let expect = match window {
             Window::From { start, .. } | Window::MessagesFrom { start, .. } => {
-                Expect::StartsAt(index(start))
+                Expect::StartsAt(index(start).0)
             }
             Window::Before { end, .. } | Window::MessagesBefore { end, .. } => {
-                Expect::EndsBefore(index(end.min(readable.end)))
+                Expect::EndsBefore(index(end.min(readable.end)).0)
             }
         };
         let mut run = RunBuilder::new(self.member.user, self.stream, ReadKind::Page, expect, began);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use futures::{StreamExt, TryStreamExt, stream};
 use guildhall_client::Error;
-use guildhall_protocol::{CommitId, Window};
+use guildhall_protocol::{CommitId, Index, Window};
 use tokio::time::timeout;
 
 use super::World;
@@ -77,8 +77,9 @@ impl World {
             return indexes;
         };
         let numbering = reading.stream.numbering();
-        let positions =
-            |it: Range<u64>| numbering.position(it.start)..numbering.position(it.end - 1) + 1;
+        let positions = |it: Range<u64>| {
+            numbering.position(Index(it.start))..numbering.position(Index(it.end - 1)) + 1
+        };
         indexes.into_iter().flat_map(|it| numbering.survivors(positions(it))).collect()
     }
 }

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use guildhall_client::{Error, Event, Origin, Session};
 use guildhall_judge::{Rule, translate};
 use guildhall_protocol::verify::{Commit, VerifiedSnapshot, VerifiedStream};
-use guildhall_protocol::{Class, Head, Numbering, StreamId, index_of};
+use guildhall_protocol::{Class, Head, Index, Numbering, PlacedHead, StreamId, index_of};
 
 use super::delays::{Delays, stamp};
 use super::member::Member;
@@ -30,7 +30,7 @@ struct Followed {
 
 impl Followed {
     fn cursor(&self) -> u64 {
-        self.numbering.position(self.tail.end())
+        self.numbering.position(Index(self.tail.end()))
     }
 }
 
@@ -273,17 +273,17 @@ impl Watcher {
             });
             return None;
         };
-        let (head, row) = (stream.head(), stream.stored_member());
+        let (head, row) = (stream.signed_head(), stream.stored_member());
         let numbering = stream.numbering();
-        world.note_saved(number, numbering.position(head.position));
-        world.note_claims(number, [(numbering.position(head.position), head.id)]);
+        world.note_saved(number, numbering.position(head.index()));
+        world.note_claims(number, [(numbering.position(head.index()), head.id)]);
         let run = |kind, expect| {
             let mut run = RunBuilder::new(reader, number, kind, expect, self.began);
             run.note_tenure(self.tenure);
             run
         };
         let cursor = self.cursors.get(&id).or(self.member.left.get(&id));
-        let cursor = cursor.map(|cursor| row.floor.max(numbering.index(*cursor)));
+        let cursor = cursor.map(|cursor| row.floor.max(numbering.index(*cursor).0));
         let wanted = world.plan.scenario.clients.first_screen_commits;
         let has_screen = cursor.is_none() && wanted > 0 && self.screens.contains(&id);
         // A stream that turns up in a resumed session is owed from the reader's admission.
@@ -304,13 +304,13 @@ impl Watcher {
         Some(translate::view(&self.member.group.client().user(), number, stream))
     }
 
-    fn take_commits(&mut self, id: StreamId, head: Head, commits: &[Commit], origin: Origin) {
+    fn take_commits(&mut self, id: StreamId, head: PlacedHead, commits: &[Commit], origin: Origin) {
         let (world, reader) = (&self.member.world, (self.member.user, self.mode));
         let Some(followed) = self.streams.get_mut(&id) else { return };
         followed.is_unread = false;
         let shown = commits.iter().map(|commit| (commit.position(), commit.id()));
         world.note_claims(followed.number, shown.chain([(head.position, head.id)]));
-        let head = Head { position: index_of(head.position), ..head };
+        let head = Head { stream: id, position: index_of(head.position), id: head.id };
         let (stream, passed) = (followed.number, followed.tail.end()..head.position + 1);
         let screen = followed.screen.as_mut().filter(|_| origin == Origin::FirstScreen);
         if screen.is_some() && self.mode != Mode::Full {

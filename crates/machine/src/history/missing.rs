@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use guildhall_protocol::limits::MISSING_RANGES_MAX;
-use guildhall_protocol::{Numbering, Positions, Slot, StreamId, index_of};
+use guildhall_protocol::{Index, Numbering, Positions, Slot, StreamId, index_of};
 use guildhall_store::Key;
 
 use super::{BLOCK_SLOTS, ReadError, Reader};
@@ -39,7 +39,7 @@ impl Search {
     ) -> Result<Vec<Positions>, ReadError> {
         let mut texts = Vec::new();
         for &block in &self.suspects {
-            let text = |at| (numbering.position(at), reader.stream.state().has_text_at(at));
+            let text = |at| (numbering.position(Index(at)), reader.stream.state().has_text_at(at));
             texts.extend(reader.missing_in(block)?.into_iter().map(text));
         }
         Ok(ranges(&texts, MISSING_RANGES_MAX))

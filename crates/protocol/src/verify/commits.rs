@@ -4,9 +4,9 @@ use super::{Lie, Verifier, ensure};
 use crate::fold::ascending;
 use crate::limits::PAGE_SLOTS_MAX;
 use crate::{
-    Claim, Class, CommitId, Content, Counts, Entry, FORMAT_1, FORMAT_VERSION, Hash, Header, Last,
-    Page, PublicKey, Settings, Skip, Skips, Slot, Slots, Span, StreamId, TailMode, Tenure, Tip,
-    Window, decode,
+    Claim, Class, CommitId, Content, Counts, Entry, FORMAT_1, FORMAT_VERSION, Hash, Header, Index,
+    Last, Page, PublicKey, Settings, Skip, Skips, Slot, Slots, Span, StreamId, TailMode, Tenure,
+    Tip, Window, decode,
 };
 
 /// Checks the signatures of entries' authors.
@@ -56,8 +56,8 @@ impl Commit {
     }
 
     /// How many commits are before it. Headers, heads and state count so.
-    pub fn index(&self) -> u64 {
-        self.header.position
+    pub fn index(&self) -> Index {
+        self.header.index()
     }
 
     /// Its header.
@@ -78,7 +78,7 @@ impl Commit {
     /// A loss may lie between a page and its purges.
     pub(super) fn number_purge(&mut self, numbering: &crate::Numbering) {
         if let Some(purge) = self.slot.purge() {
-            self.purge_base = numbering.position(purge) - purge;
+            self.purge_base = numbering.position(Index(purge)) - purge;
         }
     }
 
@@ -116,7 +116,7 @@ impl Commit {
     pub(super) fn check_missing(&self, settings: &Settings) -> Result<(), Lie> {
         match self.entry().map(|entry| &entry.content) {
             Some(Content::Missing { ranges }) => {
-                ensure(settings.admit_missing(ranges, self.index()), Lie::Entry)
+                ensure(settings.admit_missing(ranges, self.index().0), Lie::Entry)
             }
             _ => Ok(()),
         }
@@ -182,13 +182,16 @@ impl Linked {
 /// Checks that every withheld commit has its purge in `commits` or `purges`, both ascending.
 pub(super) fn check_withheld(commits: &[Commit], purges: &[Commit]) -> Result<(), Lie> {
     fn at(commits: &[Commit], position: u64) -> Option<&Commit> {
-        commits.binary_search_by_key(&position, Commit::index).ok().map(|index| &commits[index])
+        commits
+            .binary_search_by_key(&Index(position), Commit::index)
+            .ok()
+            .map(|index| &commits[index])
     }
     for commit in commits {
         if let Some(purge) = commit.slot.purge() {
             let purge = at(commits, purge).or_else(|| at(purges, purge));
             let justified = purge.is_some_and(|purge| commit.is_purged_by(purge));
-            ensure(justified, Lie::Withheld(commit.index()))?;
+            ensure(justified, Lie::Withheld(commit.index().0))?;
         }
     }
     Ok(())
@@ -200,13 +203,14 @@ pub(super) fn apply_purges(commits: &mut [Commit]) {
         let (earlier, purge) = commits.split_at_mut(index);
         let Some(entry) = purge[0].entry() else { continue };
         for range in entry.content.purged().iter() {
-            let first = earlier.partition_point(|commit| commit.index() < range.start);
-            for commit in earlier[first..].iter_mut().take_while(|it| it.index() < range.end) {
+            let first = earlier.partition_point(|commit| commit.index() < Index(range.start));
+            for commit in earlier[first..].iter_mut().take_while(|it| it.index() < Index(range.end))
+            {
                 let Header { class, time, author, entry, .. } = commit.header;
                 let is_shown = class == Class::Message && commit.entry().is_some();
                 if is_shown && commit.is_purged_by(&purge[0]) {
                     let (changes, purge) = (commit.slot.changes().to_vec(), purge[0].index());
-                    commit.slot = Slot::Withheld { time, author, entry, changes, purge };
+                    commit.slot = Slot::Withheld { time, author, entry, changes, purge: purge.0 };
                 }
             }
         }
@@ -360,7 +364,8 @@ impl Verifier<'_> {
         commits.iter().chain(&purges).try_for_each(|it| it.check_missing(settings))?;
         let mut recent = purges.iter().filter(|it| it.settings_root == head.roots().settings);
         recent.try_for_each(|purge| purge.check_expiry(settings))?;
-        let within = page.span.opening.position..commits.last().map_or(0, Commit::index);
+        let within =
+            Index(page.span.opening.position)..commits.last().map_or(Index(0), Commit::index);
         let mut skipped = Vec::from_iter(purges.extract_if(.., |it| within.contains(&it.index())));
         for purge in &mut skipped {
             let before = &commits[..commits.partition_point(|it| it.index() < purge.index())];

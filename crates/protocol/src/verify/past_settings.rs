@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 
 use super::{Commit, Lie, VerifiedStream, ensure};
-use crate::{Chain, CommitId, Content, Hash, Member, Policy, Setting};
+use crate::{Chain, CommitId, Content, Hash, Index, Member, Policy, Setting};
 
 const EDGES_MAX: usize = 4096;
 
@@ -102,7 +102,7 @@ impl PastSettings {
                 retention_s.claim(Some(signed.retention_s))?;
                 policy.claim(Some(signed.policy()))?;
             }
-            if commit.index() == joined && joined > 0 && !stream.id().is_channel() {
+            if commit.index() == Index(joined) && joined > 0 && !stream.id().is_channel() {
                 policy.claim(Some(if floor < joined {
                     Policy::Full
                 } else {

@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::channels::{has_only_asked_channels, row_in_channel};
@@ -9,9 +10,10 @@ use super::{Commit, Hindsight, Lie, Verifier, ensure};
 use crate::limits::{SNAPSHOT_PAGES_WEIGHT, SNAPSHOT_STREAMS_MAX};
 use crate::tree::Frontier;
 use crate::{
-    Ask, Claim, Class, Content, Due, Head, HeadProof, Header, Inclusion, LinkFault, Member,
-    Numbering, Operation, Placed, Policy, Positions, PublicKey, Refusal, Setting, Settings, Signed,
-    Statement, StreamId, StreamSnapshot, Tagged, Time, Tip, Verdict, Want, Window,
+    Ask, Claim, Class, Content, Due, Head, HeadProof, Header, Inclusion, Index, LinkFault, Member,
+    Numbering, Operation, Placed, PlacedHead, Policy, Positions, PublicKey, Refusal, Setting,
+    Settings, Signed, Statement, StreamId, StreamSnapshot, Tagged, Time, Tip, Verdict, Want,
+    Window,
 };
 
 /// One stream's state at a signed head, as one member may see it.
@@ -39,7 +41,7 @@ impl VerifiedStream {
     /// Where the reader's first stay began, or their floor if that is later. Of an earlier stay than
     /// the present one it is the authority's word, which only an open brings.
     pub fn first_joined(&self) -> u64 {
-        self.numbering.position(self.first_joined)
+        self.numbering.position(Index(self.first_joined))
     }
 
     /// The index of the commit that admitted the reader. For a channel it is a group-wide one.
@@ -48,7 +50,12 @@ impl VerifiedStream {
     }
 
     /// The head.
-    pub fn head(&self) -> Head {
+    pub fn head(&self) -> PlacedHead {
+        self.numbering.place_head(self.signed_head())
+    }
+
+    /// The same as it is signed, by index.
+    pub fn signed_head(&self) -> Head {
         Head { stream: self.id(), position: self.header.position, id: self.tip.previous() }
     }
 
@@ -90,12 +97,19 @@ impl VerifiedStream {
 
     /// From the reader's floor to the head. It may span positions that are lost.
     pub fn readable(&self) -> Positions {
-        self.numbering.position(self.member.floor)..self.numbering.position(self.tip.size())
+        self.numbering.position(Index(self.member.floor))
+            ..self.numbering.position(Index(self.tip.size()))
     }
 
     /// The same, as indexes.
-    pub fn indexes(&self) -> Positions {
-        self.member.floor..self.tip.size()
+    pub fn indexes(&self) -> Range<Index> {
+        Index(self.member.floor)..Index(self.tip.size())
+    }
+
+    /// Where the page of a `window` of indexes lies.
+    pub fn within(&self, window: Window) -> Range<Index> {
+        let Range { start, end } = window.within(self.member.floor..self.tip.size());
+        Index(start)..Index(end)
     }
 
     /// The latest seal, if the stream has been handed off and the request was an open. A circle's
@@ -380,7 +394,7 @@ impl Verifier<'_> {
             };
             // The last tenure begins just after the seal, or with the loss slot.
             let tenures = [header.tenure, header.next_tenure()].map(|it| it >= tenure);
-            let is_numbered = commit.position() == stream.numbering.position(header.position);
+            let is_numbered = commit.position() == stream.numbering.position(header.index());
             ensure(tenures == [side.is_gt(), side.is_ge()] && is_numbered, Lie::Seal)?;
         }
         Ok(())
@@ -403,7 +417,10 @@ impl Verifier<'_> {
                 tenure == 0 || self.chain.current().copied.is_some() || !stream.tip.is_group_wide()
             }
         };
-        ensure(right && seal.as_ref().map(Commit::index) == stream.settings.seal, Lie::Seal)?;
+        ensure(
+            right && seal.as_ref().map(Commit::index) == stream.settings.seal.map(Index),
+            Lie::Seal,
+        )?;
         Ok(seal)
     }
 }
@@ -419,7 +436,7 @@ fn check_descent(
         return Ok(());
     }
     if known.position == stream.header.position {
-        return ensure(*known == stream.head(), Lie::Fork);
+        return ensure(*known == stream.signed_head(), Lie::Fork);
     }
     ensure(proof.is_some_and(|proof| is_included(known, proof, &stream.tip)), Lie::Fork)
 }
@@ -436,7 +453,7 @@ pub(super) fn is_included(known: &Head, proof: &Inclusion, tip: &Tip) -> bool {
 }
 
 fn check_range(stream: &VerifiedStream, window: Window) -> Result<(), Lie> {
-    let wanted = window.within(stream.indexes());
+    let wanted = stream.within(window);
     let right = match (stream.page.first(), stream.page.last()) {
         (Some(first), Some(last)) => {
             let (start, end) = (first.index(), last.index() + 1);

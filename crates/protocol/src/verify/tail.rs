@@ -149,8 +149,9 @@ impl Follower {
                     tenure = commit.header().tenure;
                     commit.check_expiry(&self.settings)?;
                     commit.check_missing(&self.settings)?;
-                    let after =
-                        commit.entry().and_then(|entry| self.settings.after(entry, commit.index()));
+                    let after = commit
+                        .entry()
+                        .and_then(|entry| self.settings.after(entry, commit.index().0));
                     if let Some(after) = after {
                         // Nothing is proven yet, and each change copies the settings.
                         ensure(after.within_limits(), Lie::Settings)?;

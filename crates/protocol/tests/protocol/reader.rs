@@ -110,7 +110,7 @@ impl Reader {
 
 fn stream(stream: &VerifiedStream) -> Value {
     json!({
-        "head": stream.head(),
+        "head": stream.signed_head(),
         "members": stream.tip().roots().members,
         "settings": plain(stream.settings()),
         "member": plain(stream.stored_member()),

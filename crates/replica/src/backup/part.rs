@@ -8,7 +8,7 @@ use guildhall_machine::View;
 use guildhall_machine::history::{
     Archive, BLOCK_SLOTS, Block, Stream, block_positions, skeleton_key,
 };
-use guildhall_protocol::{GroupId, PublicKey, StreamId};
+use guildhall_protocol::{GroupId, Index, PublicKey, StreamId};
 use guildhall_store::{Batch, Key, PackStore, Store, StoreError};
 
 use super::label::Label;
@@ -196,7 +196,9 @@ impl Part {
                 let lost =
                     Vec::from_iter(self.blocks_of(stream).filter(is_lost).map(|it| it.index));
                 let position = |index| {
-                    stream.numbering(&held.tenure.chain).map_or(index, |it| it.position(index))
+                    stream
+                        .numbering(&held.tenure.chain)
+                        .map_or(index, |it| it.position(Index(index)))
                 };
                 damage.lost_commits.extend(lost.chunk_by(|a, b| a + 1 == *b).map(|run| {
                     LostCommits {

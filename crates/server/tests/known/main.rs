@@ -21,7 +21,6 @@ mod leftovers;
 mod mistaken_words;
 mod mock_servers;
 mod parted_handoffs;
-mod positions;
 mod purges;
 mod slow_phones;
 #[allow(dead_code)]

@@ -58,6 +58,7 @@ async fn until_deceived(
     let mut session = handle.resume(&VIEW).await.ok()?;
     loop {
         if let Event::Commits { head, .. } = session.next().await.ok()??
+            && let head = session.snapshot().stream(head.stream)?.numbering().signed_head(head)
             && let Some(perjury) = adversary.memory.lock().perjury_for(head)
         {
             return Some((head, perjury));

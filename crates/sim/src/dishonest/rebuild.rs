@@ -213,7 +213,7 @@ pub async fn run(cast: Arc<Cast>, group: usize) {
 async fn gives_in(cast: &Cast, handle: &Group, false_head: Head) -> bool {
     for _ in 0..2 {
         let outcome = cast.stage.vet(handle, handle.snapshot().await);
-        let is_taken = outcome.is_ok_and(|it| it.streams()[0].head() == false_head);
+        let is_taken = outcome.is_ok_and(|it| it.streams()[0].signed_head() == false_head);
         if is_taken || !handle.rewinds().is_empty() {
             return true;
         }
@@ -227,7 +227,7 @@ async fn gives_in_after_removal(cast: &Cast, handle: &Group, false_head: Head) -
     for is_removed in [true, false, false] {
         let mark = |it: &mut Rebuilt| it.is_removed = is_removed;
         cast.adversary.memory.lock().rebuilt.entry(handle.id()).and_modify(mark);
-        if device.snapshot().await.is_ok_and(|it| it.streams()[0].head() == false_head) {
+        if device.snapshot().await.is_ok_and(|it| it.streams()[0].signed_head() == false_head) {
             return true;
         }
     }

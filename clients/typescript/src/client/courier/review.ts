@@ -46,6 +46,7 @@ export class Reviewer {
     const review: Review = { breaks: directory.breaks, hasSnapshot, searched: new Set(), failures: [] };
     if (!hasSnapshot) return review;
     const snapshot = await reader.probe(never());
+    await this.parts.erasures.readUnfollowed(snapshot);
     // A snapshot from before a loss says nothing of what is there now.
     if (review.breaks !== directory.breaks) return this.review(scope);
     this.parts.requester.fates.reviewed = review.breaks;
@@ -88,7 +89,7 @@ export class Reviewer {
 
   private async search(stream: Hash, queue: readonly Item[], snapshot: Snapshot, breaks: number): Promise<void> {
     const { reader, requester } = this.parts;
-    let view = viewOf(snapshot, stream);
+    let view = viewOf(snapshot, stream) ?? (await this.parts.erasures.readChannel(stream, snapshot));
     if (view) {
       await this.readFor(stream, queue, breaks);
       // Leaving and coming back meanwhile would have hidden pages without a word.

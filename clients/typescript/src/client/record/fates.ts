@@ -102,6 +102,15 @@ export class Fates {
     return this.record.all().flatMap((item) => this.listed(item) ?? []);
   }
 
+  /** The streams with a write whose fate only a read can tell, or with an erasure that is still owed. */
+  inDoubt(): Hash[] {
+    return this.record.all().flatMap((item) => {
+      const fate = this.of(item);
+      const isOwed = isErasure(item) && (this.isDue(item) || (!item.isTold && fate === "Lost"));
+      return isOwed || fate === "Unseen" || fate === "Doubtful" ? item.stream : [];
+    });
+  }
+
   /** The erasures in `stream` whose repeat has failed for want of the user's place or role. */
   thwarted(stream: Hash): Item[] {
     return this.record.all().filter((item) => {

@@ -128,7 +128,7 @@ impl Receipts {
 
 /// Whether the commit at `head`'s position is `head`, if the ascending `commits` have one.
 pub(crate) fn is_among(head: &Head, commits: &[Commit]) -> Option<bool> {
-    let index = commits.binary_search_by_key(&head.position, Commit::index).ok()?;
+    let index = commits.binary_search_by_key(&head.index(), Commit::index).ok()?;
     Some(commits[index].id() == head.id)
 }
 

@@ -210,7 +210,7 @@ fn positions() -> Value {
         let bound = |at| json!([at, ours.index(at), ours.has(at)]);
         json!({
             "loss": stream.0, "losses": stream.1,
-            "positions": Vec::from_iter((0..7).map(|index| ours.position(index))),
+            "positions": Vec::from_iter((0..7).map(|index| ours.position(Index(index)))),
             "bounds": bounds.clone().map(bound).collect::<Value>(),
             "survivors": Vec::from_iter(ours.survivors(2..ONE + 7)),
             "lost": ([(1, 1), (4, 4), (ONE + 3, ONE + 3), (ONE + 6, ONE + 6), (3, ONE + 6)])

@@ -44,7 +44,7 @@ async fn certify(scene: &Scene, user: &User, number: u32, replica: usize) -> boo
 }
 
 async fn head(scene: &Scene) -> u64 {
-    scene.owner.snapshot().await.unwrap().streams()[0].head().position
+    scene.owner.snapshot().await.unwrap().streams()[0].signed_head().position
 }
 
 #[test]

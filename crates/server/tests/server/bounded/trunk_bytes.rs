@@ -225,7 +225,7 @@ fn bytes_on_a_trunk() {
         join_all(online.map(|home| rush.visit(home, HOUR))).await;
         let absent = join_all(homes.iter().map(async |home| {
             let user = scene.resident(home).await;
-            let last = scene.join(&user).await.snapshot().streams()[0].head().position;
+            let last = scene.join(&user).await.snapshot().streams()[0].signed_head().position;
             (user, last)
         }));
         let (absent, since) = (absent.await, Instant::now() + TAIL_HOLD);

@@ -124,7 +124,7 @@ fn a_join_is_one_commit_and_as_many_bytes_with_a_thousand_channels_as_with_one()
             let view = View { tail: None, ..View::default() };
             let session = bob.group.join(&scene.link, &view).await.unwrap();
             let cost = (bob.tap.requests().len(), bob.tap.received_bytes());
-            assert_eq!(session.snapshot().stream(first).unwrap().head().position, 0);
+            assert_eq!(session.snapshot().stream(first).unwrap().signed_head().position, 0);
             assert_eq!(bob.group.channels().await.unwrap().len(), count);
             (cost, scene.owner.create_channel("one more", Policy::Full).await.err())
         })

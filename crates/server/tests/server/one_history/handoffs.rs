@@ -132,7 +132,7 @@ fn a_group_can_go_back_and_forth_and_stay_where_it_is() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
         let (second, mut session) = (scene.site("second").await, scene.join(&scene.user()).await);
-        let start = session.snapshot().streams()[0].head().position + 1;
+        let start = session.snapshot().streams()[0].signed_head().position + 1;
         for target in [&second, &scene.first, &scene.first, &second, &scene.first] {
             scene.owner.hand_off(&target.hint()).await.unwrap();
             scene.chatter(70).await;

@@ -96,7 +96,11 @@ fn a_replica_that_differs_shows_nobody_its_own_history() {
         let scene = Scene::new(Policy::Full).await;
         planted(&scene, 1).await;
         let head = async |replica| {
-            scene.through(&scene.first, replica).snapshot().await.map(|it| it.streams()[0].head())
+            scene
+                .through(&scene.first, replica)
+                .snapshot()
+                .await
+                .map(|it| it.streams()[0].signed_head())
         };
         let (odd, even) = (head(1).await, head(0).await.unwrap());
         assert!(odd.ok().is_none_or(|odd| odd == even), "K67: it has signed its own history");

@@ -206,3 +206,27 @@ fn a_lost_unban_stays_listed_until_the_ban_before_it_is_back() {
         scene.join(&user).await;
     });
 }
+
+#[test]
+fn a_channel_that_is_not_followed_has_its_erasures_repeated_and_its_losses_listed() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (owner, author) = (&scene.owner, scene.member().await.group);
+        let channel = owner.create_channel("news", Policy::Full).await.unwrap();
+        let say = async |text| author.send_text(channel, text).await.unwrap().position();
+        let start = say("early spam").await;
+        let purged = async {
+            let end = say("late spam").await + 1;
+            say("kept").await;
+            owner.purge(channel, Vec::from([start..end; 1])).await.unwrap();
+        };
+        scene.losing(purged).await;
+        owner.snapshot().await.unwrap();
+        author.snapshot().await.unwrap();
+        assert_eq!(texts(&history(&author, channel).await).len(), 0);
+        assert_eq!(Vec::from_iter(author.lost().iter().map(|it| it.is_certain)), [true; 2]);
+        repeat_all(&author).await.unwrap();
+        owner.snapshot().await.unwrap();
+        assert_eq!(texts(&history(&author, channel).await), ["kept"]);
+    });
+}

@@ -228,7 +228,7 @@ fn a_server_with_three_logs_keeps_every_group_through_a_power_cut_and_a_lost_dis
         site.node(1).disk().wipe();
         site.start_all().await;
         for (receipt, group) in groups {
-            assert_eq!(group.snapshot().await.unwrap().streams()[0].head().id, receipt.id());
+            assert_eq!(group.snapshot().await.unwrap().streams()[0].signed_head().id, receipt.id());
         }
     });
 }

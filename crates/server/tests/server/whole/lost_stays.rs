@@ -251,12 +251,13 @@ fn a_listing_that_is_the_first_to_meet_a_loss_accuses_nobody() {
 }
 
 #[test]
-fn rows_have_the_positions_of_the_receipts() {
+fn heads_and_rows_have_the_positions_of_the_receipts() {
     for_each_reader(Policy::Full, async |story, _| {
         story.restore(&story.back_up().await).await;
         let (owner, stream, member) = (&story.scene.owner, story.scene.stream, &story.member);
         let position =
             member.group.write(stream, Content::SetName("rude".into())).await.unwrap().position();
+        assert_eq!(owner.snapshot().await.unwrap().streams()[0].head().position, position);
         let row = owner.member(stream, member.id).await.unwrap().unwrap();
         assert_eq!(row.naming.unwrap().position, position);
         assert_eq!(owner.roster(stream).await.unwrap().members.get(&member.id), Some(&row));
