@@ -237,13 +237,15 @@ const STORIES: Record<string, (scene: Awaited<ReturnType<typeof guild>>) => Asyn
     assert.equal(owner.outbox.get("topic")?.failure, "Lost");
     assert.equal((await phone.snapshot()).streams[0]?.state.settings.topic, "new");
   },
-  async *"a lost circle that was left keeps its id"({ owner }) {
+  async *"adding its id again makes a lost circle anew, once"({ owner }) {
     yield;
     const circle = await owner.outbox.createCircle("match", "Match");
     await owner.leave(circle);
     yield;
     await idle(owner);
-    assert.equal(await owner.outbox.createCircle("match", "Match"), circle);
+    const again = () => owner.outbox.createCircle("match", "Match");
+    const made = await again();
+    assert.deepEqual([made === circle, await again(), (await owner.snapshot()).streams.length], [false, made, 2]);
   },
   async *"adding an id again retries its refused repeat"({ owner, newcomer }) {
     const circle = await owner.createCircle("Inner");

@@ -19,7 +19,7 @@ const PARTS: u64 = 4;
 struct Stretch(Range<u64>, [u64; 2]);
 
 fn changes_through(commit: &Commit) -> u64 {
-    (commit.index() + 1).saturating_sub(Counts(commit.header().messages).all())
+    (commit.index().0 + 1).saturating_sub(Counts(commit.header().messages).all())
 }
 
 impl Group {
@@ -34,7 +34,8 @@ impl Group {
             let entries = page.iter().filter_map(Commit::entry);
             entries.filter(|it| !it.content.class().is_counted()).for_each(&mut each)
         };
-        let all = self.read(id, Window::NONE).await?.stream.indexes();
+        let readable = self.read(id, Window::NONE).await?.stream.indexes();
+        let all = readable.start.0..readable.end.0;
         let mut left = vec![Stretch(all, [0, u64::MAX])];
         while !left.is_empty() {
             let reads = std::mem::take(&mut left).into_iter().map(|it| self.read_stretch(id, it));
@@ -75,14 +76,14 @@ impl Group {
             let (first, last) = page
                 .first()
                 .zip(page.last())
-                .filter(|it| it.0.index() == window.0)
+                .filter(|it| it.0.index().0 == window.0)
                 .ok_or(guildhall_protocol::Refusal::NoAccess)?;
             let own = u64::from(!first.header().class.is_counted());
             rest.push(Stretch(
-                from.0..first.index(),
+                from.0..first.index().0,
                 [from.1, changes_through(first).saturating_sub(own)],
             ));
-            from = (last.index() + 1, changes_through(last));
+            from = (last.index().0 + 1, changes_through(last));
             slots.extend(page);
         }
         rest.push(Stretch(from.0..indexes.end, [from.1, through]));

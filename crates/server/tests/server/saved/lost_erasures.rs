@@ -230,3 +230,22 @@ fn a_channel_that_is_not_followed_has_its_erasures_repeated_and_its_losses_liste
         assert_eq!(texts(&history(&author, channel).await), ["kept"]);
     });
 }
+
+#[test]
+fn a_message_in_a_lost_channel_can_be_repeated_once_that_is_back() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let author = scene.member().await.group;
+        let written = async {
+            let channel = scene.owner.create_channel("news", Policy::Full).await.unwrap();
+            author.send_text(channel, "lost").await.unwrap();
+            channel
+        };
+        let channel = scene.losing(written).await;
+        repeat_all(&author).await.unwrap_err();
+        repeat_all(&scene.owner).await.unwrap();
+        sleep(seconds(200)).await;
+        repeat_all(&author).await.unwrap();
+        assert_eq!(texts(&history(&author, channel).await), ["lost"]);
+    });
+}
