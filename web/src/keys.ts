@@ -34,6 +34,8 @@ export class Keys {
 
   private remind(): void {
     const { unfinished } = load();
+    // A restore ends on the welcome screen, where the hall's banners are hidden.
+    byId("key-news").replaceChildren(...this.told());
     byId("reminder").replaceChildren(...this.told(), ...(unfinished ? [this.warning(unfinished)] : this.reminder()));
   }
 

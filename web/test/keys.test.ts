@@ -29,7 +29,7 @@ async function restore(page: Page, phrase: string, group: string, site = cluster
   await page.goto(new URL(site).origin);
   await press(page, "Been here before? Restore from your phrase");
   await enterPhrase(page, phrase.toUpperCase(), "Restore");
-  if (warning) await sees(page, "#reminder", warning);
+  if (warning) await sees(page, "#key-news", warning);
   await page.getByRole("link", { name: `Return to ${group}` }).click();
   await sees(page, "#check-tail.passed");
 }

@@ -161,7 +161,9 @@ test("a replaced key neither reads in a group that nobody lists, nor joins one",
   const link = await cluster.found("Next");
   await assert.rejects(phone.join(link), /your key is replaced/);
   await assert.rejects(new Client({ key, transport }).join(link), { failure: "UnprovenHome" });
-  await assert.rejects(new Client({ key: key.first, transport }).join(link), /must come with its proof/);
+  await assert.rejects(new Client({ key: key.first, transport }).join(link), /your key is replaced/);
+  // Nor does a first key by itself, of whose replacement this server would know nothing.
+  await assert.rejects(new Client({ key: Keyring.generate().first, transport }).join(link), /must come with its proof/);
 });
 
 test("a replacement that was cut off leaves no working key", { timeout: 120_000 }, async () => {
