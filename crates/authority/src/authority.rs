@@ -129,7 +129,7 @@ pub struct Queues {
     /// Screens that are being read from the disk.
     pub disk: Scheduler<GroupId>,
     /// The last that was signed.
-    pub word: Mutex<Option<(GroupId, Overload)>>,
+    pub word: Mutex<Option<(GroupId, Overload, Instant)>>,
     /// When a direct caller who had to wait was last answered, and how often a place then came free.
     pub late: Mutex<Option<(Instant, Duration)>>,
 }

@@ -9,13 +9,14 @@ use std::time::Duration;
 /// What an open costs. Places come and go in parts of that.
 pub(crate) const COST: usize = 8;
 pub(crate) const PLACES_MAX: usize = 512 * COST;
-const PLACES_MIN: usize = 16 * COST;
-/// A group keeps the places for so many opens a second, however long one takes.
-const RATE_MIN: u32 = 3000;
+/// With fewer, joins would wait behind returns whenever tails keep the processors busy.
+const PLACES_MIN: usize = 96 * COST;
+/// Where an open takes longer even among few, only large batches make up for that, and none is late.
+const SLOW: Duration = Duration::from_millis(25);
 /// With no more under way at the replica, an open takes as long as it must.
 const FEW: usize = 8;
 /// An open is late once it takes so many times that long. Batches are cheaper, so a lower factor would
-/// cost throughput, and on a starved machine all of it.
+/// cost throughput.
 const LATE_FACTOR: u32 = 8;
 /// None is late sooner than this.
 const LATE_MIN: Duration = Duration::from_millis(50);
@@ -55,10 +56,8 @@ impl Concurrency {
     /// The places that its group is to have, where it has `places`, of which so many are `taken`.
     pub(crate) fn places(&mut self, open: Answered, places: usize, taken: usize) -> usize {
         let least = &mut self.least[usize::from(open.is_join)];
-        let fewest = ((*least * RATE_MIN).as_secs() as usize * COST).clamp(PLACES_MIN, PLACES_MAX);
-        let is_late = open.took > LATE_MIN.max(*least * LATE_FACTOR);
-        // One that is late with the fewest places shows that all has become slower.
-        if open.was_among_few && self.under_way <= FEW || is_late && places < fewest + COST {
+        let is_late = *least < SLOW && open.took > LATE_MIN.max(*least * LATE_FACTOR);
+        if open.was_among_few && self.under_way <= FEW {
             *least = (*least * 15 + open.took) / 16;
         }
         let places = match (open.lag > BUSY, is_late) {
@@ -67,7 +66,7 @@ impl Concurrency {
             (true, _) => places + COST / 8,
             (false, _) => places + COST,
         };
-        places.clamp(fewest, PLACES_MAX)
+        places.clamp(PLACES_MIN, PLACES_MAX)
     }
 }
 
@@ -92,7 +91,7 @@ mod tests {
 
     #[test]
     fn busy_processors_get_a_short_queue_and_slow_disks_all_that_they_need() {
-        assert!((40..60).contains(&under_way(5, 1000)));
+        assert!((96..100).contains(&under_way(5, 1000)));
         assert!((350..=512).contains(&under_way(350, 1000)));
         assert_eq!(under_way(350, 10_000), 512);
     }

@@ -306,7 +306,7 @@ impl LocalTenure {
         let answer = answer.map_err(|Reply(it)| {
             Reply(if Frame::is_verdicts(&it) { local.stapled(it) } else { it })
         });
-        match turn.and_then(|turn| local.end_turn(turn)) {
+        match turn.and_then(|turn| local.end_turn(turn)).filter(|_| home.is_some()) {
             None => answer,
             word => Ok(after_word(word, answer.unwrap_or_else(|Reply(it)| one(it)))),
         }

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use guildhall_flow::{CALL_LIMIT, Flow, Place, Scheduler};
+use guildhall_flow::{CALL_LIMIT, Flow, Place, Scheduler, WAIT_LIMIT};
 use guildhall_machine::{TenureId, Write};
 use guildhall_protocol::{
     Addressed, Ask, GroupId, Operation, Overload, Problem, PublicKey, Signed,
@@ -51,6 +51,13 @@ impl Drop for AskTurn {
 }
 
 impl Authority {
+    /// This replica's word that `group` is overloaded, if it has given one lately.
+    pub fn overload(&self, group: GroupId) -> Option<Overload> {
+        let is_fresh =
+            |(of, _, at): &(GroupId, _, Instant)| *of == group && at.elapsed() < WAIT_LIMIT / 2;
+        self.queues.word.lock().filter(is_fresh).map(|(_, word, _)| word)
+    }
+
     /// While direct callers wait for their turns, one more is let in for every two places that come free.
     /// The others wait before the handshake, where they cost nothing.
     pub fn handshake_gap(&self) -> Duration {
@@ -93,7 +100,7 @@ impl LocalTenure {
             place,
             began: Instant::now(),
             has_waited: waited > WAIT_MAX,
-            is_direct: home.is_none(),
+            is_direct: ask.value.via.is_none(),
             is_join: !joins.is_empty(),
             is_among_few: self.authority.queues.concurrency.lock().begin(),
             authority: self.authority.clone(),
@@ -115,9 +122,9 @@ impl LocalTenure {
         });
         let cut = (turn.has_waited && !turn.is_direct).then(|| self.glance())??;
         let (TenureId { group, number }, last) = (self.id, &mut *queues.word.lock());
-        last.take_if(|(of, word)| (*of, word.tenure, word.time) != (group, number, cut.time));
+        last.take_if(|(of, word, _)| (*of, word.tenure, word.time) != (group, number, cut.time));
         let sign = || Overload::sign(&cut.group.tenure.key, (group, number), cut.time);
-        Some(last.get_or_insert_with(|| (group, sign())).1)
+        Some(last.get_or_insert_with(|| (group, sign(), Instant::now())).1)
     }
 
     /// Waits until the signatures of `entries` may be checked.

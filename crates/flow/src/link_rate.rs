@@ -6,8 +6,8 @@
 
 use std::time::{Duration, Instant};
 
-/// A write is late if its acknowledgement takes this much longer than its connection's quickest.
-pub const LATE_AFTER: Duration = Duration::from_millis(15);
+/// A write is late if its acknowledgement takes this much longer than its connection's way explains.
+pub const LATE_AFTER: Duration = Duration::from_millis(8);
 /// At most one write is watched in each.
 const PROBE_GAP: Duration = Duration::from_millis(2);
 /// So many late writes in a row, within so long, show a full link.

@@ -83,6 +83,11 @@ impl<K: Ord + Clone> Turns<K> {
         Self(Arc::new(Mutex::new(State { room, taken, stay, queue })))
     }
 
+    /// How many wait in `flow`.
+    pub fn waiting(&self, flow: &Flow<K>) -> usize {
+        self.0.lock().queue.waiting(flow).1
+    }
+
     /// Whether no turn or clone of it is left.
     pub fn is_unused(&self) -> bool {
         Arc::strong_count(&self.0) == 1

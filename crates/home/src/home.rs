@@ -26,6 +26,9 @@ pub trait LocalAuthority: Send + Sync + 'static {
         ask: (Signed<Ask>, Wanted),
         next_hub: NextHub,
     ) -> BoxFuture<'static, Answer>;
+    /// Its word that `group` is overloaded, if it has given one lately.
+    fn overload(&self, group: GroupId) -> Option<guildhall_protocol::Overload>;
+
     /// Has the tenure `id` commit entries.
     fn submit(&self, id: TenureId, submit: Submit, wanted: Wanted) -> BoxFuture<'static, Answer>;
 }

@@ -25,6 +25,9 @@ impl Home {
     /// The word of the authority of `group` that it is overloaded, if that has come lately.
     pub fn overload(&self, group: GroupId) -> Option<guildhall_protocol::Overload> {
         let authority = self.base.directory.known(group)?.chain.current().server;
+        if let Some(local) = self.local.as_ref().filter(|_| authority == self.base.server()) {
+            return local.overload(group);
+        }
         self.upstreams.get((authority, self.base.place.owner_of(group)))?.credit.overload(group)
     }
 

@@ -105,7 +105,7 @@ impl Probe {
         Self(Arc::new(watch))
     }
 
-    /// The write has the connection's quickest round trip and `slack`. `None` if earlier ones are
+    /// The write has the connection's quickest round trip, half of that for jitter, and `slack`. `None` if earlier ones are
     /// still on their way.
     pub fn watch(&self, slack: Duration) -> Option<Promptness> {
         self.0(slack)

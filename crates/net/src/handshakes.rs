@@ -83,6 +83,8 @@ pub(crate) struct Handshakes {
     turns: Turns<()>,
     /// Users wait here first, where they keep no place from a server.
     users: Turns<()>,
+    /// So many of them keep the threads busy from one tick of the lobby to the next.
+    long: usize,
     /// When the next user may go on.
     user_due: Mutex<Instant>,
     /// See [`guildhall_host::Handler::handshake_gap`].
@@ -98,7 +100,12 @@ impl Handshakes {
         // Those who have a place there are waiting too.
         let users = Turns::new(Room { waiting_max: waiting_max.saturating_sub(places), ..room });
         let user_due = Mutex::new(Instant::now());
-        Self { turns: Turns::new(room), users, user_due, gap: Box::new(gap) }
+        Self { turns: Turns::new(room), users, long: 32 * places, user_due, gap: Box::new(gap) }
+    }
+
+    /// How many more users it takes before the line is long.
+    pub fn room_for_users(&self) -> usize {
+        self.long.saturating_sub(self.users.waiting(&Flow::of(())))
     }
 
     /// Returns in the caller's turn. Fails if it hangs up first, or too many are waiting.

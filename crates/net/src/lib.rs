@@ -27,6 +27,7 @@ mod handshakes;
 mod identity;
 mod link;
 mod listen;
+mod lobby;
 mod mux;
 mod path;
 mod pieces;

@@ -11,7 +11,8 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 
-use crate::seats::{Connections, Seat};
+use crate::lobby::{Arrival, Lobby};
+use crate::seats::Seat;
 
 /// The kernel lowers this to its own limit.
 const BACKLOG: u32 = 65_535;
@@ -92,15 +93,10 @@ pub(crate) async fn accept_all<
     F: Future<Output = ()> + Send + 'static,
     G: Future<Output = bool>,
 >(
-    listener: TcpListener,
-    seats: Connections,
+    mut lobby: Lobby,
     fits: impl Fn(Seat) -> G,
-    run: impl Fn(TcpStream, Seat) -> F,
+    run: impl Fn(TcpStream, Seat, usize) -> F,
 ) -> Infallible {
-    // Accepted sockets inherit this, which saves each a system call.
-    if let Err(error) = rustix::net::sockopt::set_tcp_nodelay(&listener, true) {
-        tracing::warn!(%error, "cannot turn off delayed sending");
-    }
     let mut connections = JoinSet::new();
     let mut failing = false;
     let (mut count, round) =
@@ -109,14 +105,14 @@ pub(crate) async fn accept_all<
         let accepted = tokio::select! {
             biased;
             Some(_) = connections.join_next() => continue,
-            accepted = listener.accept() => accepted,
+            accepted = lobby.next() => accepted,
         };
         match accepted {
-            Ok((socket, from)) => {
+            Ok(Arrival { socket, seat: (seat, lease), told }) => {
                 failing = false;
-                let (seat, lease) = seats.enter(from.ip());
-                if fits(seat.clone()).await {
-                    connections.spawn(lease.run(run(socket, seat)));
+
+                if told > 0 || fits(seat.clone()).await {
+                    connections.spawn(lease.run(run(socket, seat, told)));
                 }
                 count += 1;
                 if count.is_multiple_of(round) {

@@ -278,6 +278,15 @@ impl Seat {
         true
     }
 
+    /// Whether a user may wait in the lobby. They displace nobody.
+    pub fn keep_waiting(&self, limit: usize, refusals: &Refusals) -> bool {
+        if self.table().seats.len() > limit {
+            refusals.note(limit);
+            return false;
+        }
+        self.fit_address(refusals)
+    }
+
     /// Closes others until at most `limit` are open. Returns whether that could be done.
     pub async fn fit(&self, limit: usize, handler: &dyn Handler, refusals: &Refusals) -> bool {
         loop {

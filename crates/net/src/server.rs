@@ -18,6 +18,7 @@ use crate::gate::{Gate, Limits, Peer};
 use crate::gauge::Gauge;
 use crate::handshakes::{ANSWER_PREFIX, Claim, Handshakes, hello, hello_again, turn_away};
 use crate::listen::accept_all;
+use crate::lobby::{Lobby, Terms};
 use crate::mux::{self, Driver};
 use crate::path::Path;
 use crate::seats::{Connections, Refusals, Seat, Standing};
@@ -88,7 +89,7 @@ struct Server {
     threads: Arc<dyn Threads>,
     gate: Arc<Gate>,
     refusals: Refusals,
-    handshakes: Handshakes,
+    handshakes: Arc<Handshakes>,
 }
 
 /// Answers calls until the future is dropped, which closes every connection. It never returns.
@@ -103,7 +104,14 @@ pub async fn serve(
 ) {
     let gate = Arc::new(Gate::new(options.limits, Some(identity.key()), handler));
     let refusals = Refusals::new("public");
-    let handshakes = gate.handshakes();
+    let handshakes = Arc::new(gate.handshakes());
+    let terms = Terms {
+        line: handshakes.clone(),
+        refusals: Refusals::new("public"),
+        seats_max: options.limits.for_users(),
+        waiting_max: options.limits.handshakes_waiting_max,
+    };
+    let lobby = Lobby::new(listener, options.connections.clone(), Some(terms));
     let (replica, threads) = (options.replica, options.threads);
     let server = Arc::new(Server {
         identity,
@@ -114,11 +122,11 @@ pub async fn serve(
         refusals,
         handshakes,
     });
-    let run = |socket, seat| {
+    let run = |socket, seat, told| {
         let server = server.clone();
         async move {
             let accepted = async {
-                match Box::pin(server.line_up(socket, &seat)).await? {
+                match Box::pin(server.line_up(socket, &seat, told)).await? {
                     Turn::Own(hello) => Box::pin(server.accept(hello, seat)).await,
                     Turn::Passed(connection) => Ok(connection),
                 }
@@ -133,7 +141,7 @@ pub async fn serve(
     tokio::select! {
         biased;
         never = options.connections.shed(options.limits.unsent_bytes_max, &server.refusals) => match never {},
-        never = accept_all(listener, options.connections.clone(), fits, run) => match never {},
+        never = accept_all(lobby, fits, run) => match never {},
     }
 }
 
@@ -144,8 +152,8 @@ impl Server {
         seat.fit(limit.saturating_sub(kept), &*self.gate.handler, &self.refusals).await
     }
 
-    /// All that comes before any cryptography.
-    async fn line_up(&self, socket: TcpStream, seat: &Seat) -> io::Result<Turn> {
+    /// All that comes before any cryptography. A user who has been `told` to wait comes from the lobby.
+    async fn line_up(&self, socket: TcpStream, seat: &Seat, told: usize) -> io::Result<Turn> {
         let (limit, mut read) = (self.gate.limits.handshake_timeout, Vec::new());
         let ((called, claim, lane), socket) = {
             let (hello, socket) = Box::pin(timeout(limit, hello(socket, &mut read))).await??;
@@ -165,13 +173,16 @@ impl Server {
                 drop(tokio::io::copy_bidirectional(&mut caller, &mut replica).await);
             })));
         }
-        if claim == Claim::User {
+        if claim == Claim::User && told == 0 {
             if !seat.fit_user(self.gate.limits.for_users(), &self.refusals).await {
                 return Err(turn_away(&socket));
             }
             seat.prove(Standing::InLine);
         }
-        let told = self.handshakes.wait_aloud(claim, &socket).await?;
+        let told = match told {
+            0 => self.handshakes.wait_aloud(claim, &socket).await?,
+            _ => self.handshakes.wait(claim, &socket).await.map(|()| told)?,
+        };
         seat.prove(Standing::Connecting);
         Ok(Turn::Own(Hello { socket, read, claim, lane, told }))
     }

@@ -52,7 +52,7 @@ mod linux {
     pub(crate) struct Descriptor(RawFd);
 
     impl Descriptor {
-        pub fn of(socket: &TcpStream) -> Self {
+        pub fn of(socket: &impl AsRawFd) -> Self {
             Self(socket.as_raw_fd())
         }
 
@@ -66,6 +66,12 @@ mod linux {
                 let status = libc::getsockopt(self.0, libc::SOL_TCP, libc::TCP_INFO, to, &mut size);
                 (status == 0).then_some(info)
             }
+        }
+
+        /// Whether the peer has closed its side, even with bytes still unread.
+        pub fn is_hung_up(&self) -> bool {
+            const ESTABLISHED: u8 = 1;
+            self.info().is_some_and(|info| info.tcpi_state != ESTABLISHED)
         }
 
         pub fn has_resent(&self) -> bool {
@@ -91,7 +97,7 @@ mod linux {
                 let is_idle =
                     |it: &libc::tcp_info| it.tcpi_unacked == 0 && it.tcpi_notsent_bytes == 0;
                 let before = self.info().filter(is_idle)?;
-                let limit = Duration::from_micros(before.tcpi_min_rtt.into()) + slack;
+                let limit = Duration::from_micros(before.tcpi_min_rtt.into()) * 3 / 2 + slack;
                 let (acknowledged, due) = (before.tcpi_bytes_acked, tokio::time::sleep(limit));
                 Some(Box::pin(async move {
                     due.await;
@@ -150,8 +156,12 @@ mod elsewhere {
     pub(crate) struct Descriptor;
 
     impl Descriptor {
-        pub fn of(_: &TcpStream) -> Self {
+        pub fn of<T>(_: &T) -> Self {
             Self
+        }
+
+        pub fn is_hung_up(&self) -> bool {
+            false
         }
 
         pub fn has_resent(&self) -> bool {

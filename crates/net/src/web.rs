@@ -130,14 +130,14 @@ pub fn serve_web(
     let (seats, refusals) = (options.connections.clone(), Refusals::new("web"));
     let gate = Gate::new(limits, None, handler);
     let site = Arc::new(Site { handshakes: gate.handshakes(), gate, options });
-    let run = move |socket, seat| site.clone().converse(socket, seat);
+    let run = move |socket, seat, _| site.clone().converse(socket, seat);
     Ok(async move {
         let (limit, refusals) = (limits.for_users(), &refusals);
         let fits = |seat: Seat| async move { seat.fit_user(limit, refusals).await };
         tokio::select! {
             biased;
             never = seats.shed(limits.unsent_bytes_max, refusals) => match never {},
-            never = accept_all(listener, seats.clone(), fits, run) => match never {},
+            never = accept_all(crate::lobby::Lobby::new(listener, seats.clone(), None), fits, run) => match never {},
         }
     })
 }

@@ -33,6 +33,10 @@ pub struct Server {
 struct Local(Arc<Authority>);
 
 impl LocalAuthority for Local {
+    fn overload(&self, group: guildhall_protocol::GroupId) -> Option<guildhall_protocol::Overload> {
+        self.0.overload(group)
+    }
+
     fn ask(
         &self,
         id: TenureId,

@@ -115,7 +115,7 @@ pub(crate) fn answer_user(
         }
     });
     let Some(group) = group else { return respond(answer) };
-    let response = with_status(process, group, ahead, answer);
+    let response = with_status(process, (group, home.is_some()), ahead, answer);
     match rank.zip(probe) {
         Some(paced) => egress
             .pace(response, paced, move || home.as_ref().is_some_and(|it| it.has_other_way(group))),
@@ -127,7 +127,7 @@ pub(crate) fn answer_user(
 /// `ahead` go out as they come, and before the answer.
 fn with_status(
     process: Arc<impl ServesUsers>,
-    group: GroupId,
+    (group, is_via_home): (GroupId, bool),
     ahead: UnboundedReceiver<Bytes>,
     answer: impl Future<Output = Answer> + Send + 'static,
 ) -> Response {
@@ -146,7 +146,7 @@ fn with_status(
                 status = status => match status {
                     Ok(status) => {
                         let word = process.parts().1.overload(group);
-                        let word = word.filter(|_| status == Status::Waiting);
+                        let word = word.filter(|_| status == Status::Waiting && is_via_home);
                         let status = word.map_or(status, Status::Overloaded);
                         let frame = one(Frame::Status(status).to_bytes());
                         let due = Instant::now() + STATUS_PERIOD;
