@@ -1,6 +1,8 @@
 # K1460: past capacity, a join is committed and then refused
 
-**Narrowed. Open for a burst.** Found by a second reader of the manual, a model, who saw that "nothing is half done" had been [reworded](../runs/three-rewordings-read-again.md) in place of a fix. The user is a member, and is told `Unavailable`. A retry ends it once there is room.
+**Closed** by the last option below, and a home now asks for short pages when it is full. The room for joins is gone. An answer that passes a home's limit on arriving bytes still ends in `Unavailable`. What follows is the earlier record.
+
+**Narrowed.** Found by a second reader of the manual, a model, who saw that "nothing is half done" had been [reworded](../runs/three-rewordings-read-again.md) in place of a fix. The user is a member, and is told `Unavailable`. A retry ends it once there is room.
 
 **Cause.** An authority, and a home, looked for room for the snapshot and the tail only after the join was committed.
 

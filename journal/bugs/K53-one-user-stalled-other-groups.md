@@ -27,3 +27,5 @@ connections of pages took a join from 55 ms to 787. That is an expected failure 
 
 **Expected failure** for turns at the disk: `crates/server/tests/known/disk_turns.rs`. It stands one reader, on simulated time, for the pool that takes reads in the order of their coming.
 One group asks for 40 old screens, and another's single one is answered after all 40. A home that follows many circles from far back has no test.
+
+**Turns at the disk are closed.** A group reads 16 screens at once. The expected failure had been wrong: its screens were in memory. It is now `bounded/disk_turns.rs`, and checks that the disk was read.
