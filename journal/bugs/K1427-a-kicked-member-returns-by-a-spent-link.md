@@ -12,3 +12,4 @@ The turn in that circle cannot stand in for this: a former member who is truly i
 **Cost.** A kick in a circle looks at that circle's invites. Someone who leaves and comes back spends a second use, as with any other invite.
 
 **Tests.** The last two in `whole/stopped_links.rs`.
+Both were seen to fail with the rule off.

@@ -13,6 +13,6 @@
 
 So each loses blame or changes the wire. Wire 6 takes the last two. A snapshot's seal proved nothing to a reader whose floor is above it, since a true seal can be set on any tree. A reader with a receipt past the index in the settings now asks for the seal.
 
-**What stays.** The settings still have the last seal's index, as the promises say. A head whose statement was dropped for room gets no seal from below the floor, so its stream is then disputed.
+**What stays.** The settings still have the last seal's index, as the promises say. At first only a statement counted, and a test caught a returning member who had kept none. The tenure under which a user first came now needs none. For another, a head whose statement was dropped leaves its stream disputed.
 
 **Test.** `private/old_seals.rs`, which was the two expected failures.

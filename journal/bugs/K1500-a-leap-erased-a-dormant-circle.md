@@ -8,4 +8,4 @@
 
 **Fix.** It asks [what is due](../decisions/what-is-due.md), as retention does. A full group's own sweep, which frees memory, could erase such a circle too, and now passes over it.
 
-**Tests.** `saved/dormant_leaps.rs`.
+**Tests.** `saved/dormant_leaps.rs`, seen to fail when `Perhaps` erases.

@@ -16,3 +16,4 @@ A stream forgets a used-up invite as it does a revoked one. So the authority mar
 **Costs.** One row among the refusals for each later invite. A link to circles now dies with its first invite, also when its maker leaves or is demoted in that stream. An older link is stopped only in the circles that the command's user moderates.
 
 **Tests.** `whole/stopped_links.rs`, and one in `cli/moderation.rs`. The judge names any join through a stopped link, and the simulation makes and stops such links.
+The two of `stopped_links.rs` were seen to fail with the rule off.

@@ -15,3 +15,5 @@ It goes by the role in the group, since a raider owns their own circles. It stop
 **Cost.** During a lockdown innocent members cannot write in private circles either. A moderator could already ban them all.
 
 **Tests.** `a_lockdown_holds_in_every_stream_…` in `whole/moderation.rs`, the fold's model, and one in `cli/moderation.rs`. The judge checks circles against the lockdown's dates.
+
+The tester's script passes as it is, since `settings --posting moderators` now names the circles that stay open. A copy that runs `lockdown` in its place, and accepts no such note, passes too.

@@ -82,6 +82,8 @@ The expected failure is `a_member_comes_to_read_such_a_circle_that_began_just_af
 | Outside the circle's id, so that the id outlasts a handoff | Not built. A founder could then sign the same circle for a later tenure, and with a lying successor frame the honest one. |
 | **Under the id** | Chosen. A creation that meets a handoff is signed again and gets another id. `create_circle` gives the id only afterwards, and an outbox already follows a circle whose id changes. |
 
+A tenure that begins with a loss also takes a creation that names an earlier one, so that a lost circle keeps its id. I had missed that, and a test of the outbox caught it. The proof needs only that no earlier tenure takes it.
+
 **Costs.** A program that signs a creation ahead can get `StaleChain`. An older circle, or one whose creation names no tenure, can only be called disputed, also where its date used to settle that.
 
 **Tests.** Three in `whole/disputes.rs`, which replace the expected failure and the test of dates, and two in `disputes.test.ts`. The stories of a lasting dispute now use a creation that names no tenure.

@@ -273,7 +273,8 @@ impl Grant {
     }
 
     /// The entry that ended `tenure`, or else the creation of a circle that began after it. One from
-    /// below the floor shows how long the stream was, so it is only for one who `has_head` of that tenure's.
+    /// below the floor shows how long the stream was, so it is only for one who `has_head` of that tenure's,
+    /// or first came under it.
     pub fn seal(
         &self,
         archive: &Archive,
@@ -291,7 +292,11 @@ impl Grant {
                 .map(|it| it.stripped().unwrap_or_else(|| it.clone())));
         };
         if seal < self.floor && !has_head {
-            return Ok(None);
+            // A client may have dropped the statement.
+            let first_stay = self.stream.first_stay(&self.user).map(|it| reader.header(it));
+            if first_stay.transpose()?.is_none_or(|it| it.tenure != tenure) {
+                return Ok(None);
+            }
         }
         Ok(reader.slot(seal)?.entry().cloned())
     }

@@ -226,7 +226,11 @@ impl State {
                     false => entry.circle(tip.group()) == tip.stream(),
                 };
                 require(entitled && place.position == 0, Refusal::NoAccess)?;
-                let is_own = entry.first_tenure().is_none_or(|it| it == place.tenure.number);
+                // After a loss the same bytes make the same circle again.
+                let Tenure { number, copied, .. } = *place.tenure;
+                let is_own = entry
+                    .first_tenure()
+                    .is_none_or(|it| it == number || it < number && copied.is_some());
                 require(is_own, Refusal::StaleChain)?;
                 profile_fits(profile)
             }

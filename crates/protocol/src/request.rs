@@ -225,7 +225,8 @@ pub enum Operation {
     /// A few members' homes that have the chain, for a link's hints.
     Homes,
     /// The entry with which `tenure` sealed a stream. One from below the user's floor is given only
-    /// for a statement of that tenure's about the stream. Served in the history lane.
+    /// for a statement of that tenure's about the stream, or if the user first came under it.
+    /// Served in the history lane.
     Seal { stream: StreamId, tenure: u32, shown: Option<Box<Signed<crate::Statement>>> },
     /// The user's own [texts](crate::Entry::is_authors_text) among the [`crate::limits::OWN_SLOTS`] slots
     /// from the index `from`, also below their floor. Served in the history lane.

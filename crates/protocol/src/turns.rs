@@ -52,8 +52,8 @@ impl Entry {
         self.annex.turn.filter(|_| !self.content.takes_turn() && self.first_tenure().is_none())
     }
 
-    /// The only tenure that takes this creation. A circle's id covers it, so it shows that no earlier
-    /// tenure has had the circle, whatever any date says.
+    /// The only tenure that takes this creation, but for a later one that begins with a loss. A circle's
+    /// id covers it, so it shows that no earlier tenure has had the circle, whatever any date says.
     pub fn first_tenure(&self) -> Option<u32> {
         let is_creation = matches!(self.content, Content::Create { .. });
         self.annex.turn.filter(|_| is_creation && self.version >= crate::FORMAT_4)
