@@ -1,6 +1,7 @@
 // The sites are split in two, with members and a device of the owner's on each side. The owner rescues each group on one
 // side, gives another order on the other, and settles once the link is back. Faults strike in the middle of those steps.
 
+import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Group, parseHint } from "guildhall";
@@ -20,6 +21,8 @@ import { message, User, type World } from "./user.js";
 const STOP_MS = 60_000;
 /** For a step that the manual says to repeat. */
 const STEP_LIMIT_MS = 120_000;
+/** By then a lease has run out, and its server has noticed. */
+const LEASE_OVER_MS = 20_000;
 /** For every tail to find its way back. */
 const SETTLE_MS = 15_000;
 
@@ -28,8 +31,14 @@ const [note, dice] = [recorder(record), new Dice(seed)];
 // An honest server may send the end of a branch that the client is not on. The client tries it, and blames nobody.
 noteEveryLie((fact) => (fact.kind === "trouble" && /"Chain\.Link".*Directory\.merged/s.test(fact.what)) || note(fact));
 const start = (name: string, size: 1 | 3) => startServer(root, name, size, note);
-const [ember, tower, nook] = [await start("ember", 3), await start("tower", 3), await start("nook", 1)];
 const [frost, hearth] = [await start("frost", 3), await start("hearth", 1)];
+/** The witness is on the standby's side, or no rescue would be made. */
+const nameWitness = (directory: string) => {
+  const config = join(directory, "guildhall.toml");
+  writeFileSync(config, `witness = "${hearth.hint}"\n${readFileSync(config, "utf8")}`);
+};
+const ember = await startServer(root, "ember", 3, note, nameWitness);
+const [tower, nook] = [await start("tower", 3), await start("nook", 1)];
 const SIDES = { near: [ember, tower, nook], far: [frost, hearth] };
 const AUTHORITIES = [ember, tower, frost];
 type Side = keyof typeof SIDES;
@@ -171,7 +180,9 @@ for (const until = now() + seconds * 1000; now() < until; ) {
   const parted = { start: 0, end: 0 };
   await cut(ipsOf(...SIDES.near), ipsOf(...SIDES.far), dice.pick(["silent", "silent", "resetting"]), async () => {
     [isParted, parted.start] = [true, now()];
-    await dice.pause(3000);
+    // Only the operators' word lets the near side go on without a lease, and so make a second branch.
+    await sleep(LEASE_OVER_MS);
+    for (const server of [ember, tower]) await run("server", "confirm", "silence", ...configOf(server));
     await Promise.all([
       underWay,
       each((play) => play.plot.isCutShort || play.order()),

@@ -55,3 +55,14 @@ One run each, with the debug build, on a machine that eight others were using.
 | 8,000 idle groups with a standby | 1.6 cores over six replicas, and 1.7 MB/s. The feeds still send each group a cut every 10 s. |
 
 The script of the second row was adapted in that the server names a witness, the owner signs ahead, and the operator runs `server reopen --from`.
+
+## Vouches by the pair
+
+Both ends went through all groups every 3 s, and a vouch covered 16,000. Each further group was compared by a call of its own. Now the witness keeps its tree until a chain in it changes, and sends the difference. The authority keeps its witnesses' lists by diffs of views.
+
+| Idle groups | Cores of each replica | Packets a second |
+|---|---|---|
+| 15,000 | 0.02 | 96 |
+| 30,000 | 0.03 | 87 to 99 |
+
+The first run at 30,000 gave 515 packets, and so failed its script, whose window opens 30 s after the start. A run sampled every 10 s showed a burst of 4,500 a second that ended about then, probably the one-time telling of homes, and the figures above from there on.
