@@ -50,7 +50,8 @@ pub async fn respond(replica: Arc<Replica>, message: Bytes) -> Response {
     if let Request::Standing { offer: Some(offer) } = body {
         replica.wal.note_offer(offer);
     }
-    if !matches!(body, Request::Append(_) | Request::Ping | Request::CallBack | Request::Watch) {
+    let is_idle = matches!(body, Request::Ping | Request::Probe(_) | Request::CallBack);
+    if !is_idle && !matches!(body, Request::Append(_) | Request::Watch) {
         replica.wake();
     }
     let mut rest = stream::empty().boxed();

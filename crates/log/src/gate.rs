@@ -176,7 +176,7 @@ impl Gate {
         for Placed { position, membership } in self.memberships() {
             needed.extend(membership.electorate());
             // A sole voter's disk may be from before the log grew, which only the config then shows.
-            let is_sole = membership.voters.len() == 1;
+            let is_sole = membership.voters.iter().eq([&self.replica]);
             if self.whom == Whom::Members || is_sole {
                 needed.extend(membership.members.keys());
                 needed.extend(self.configured.iter().filter(|_| position.is_none() || is_sole));
