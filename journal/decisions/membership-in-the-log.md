@@ -33,6 +33,7 @@ The model only promotes a learner that has caught up. Without that condition it 
 - **One command, which applies the config,** in place of one each to add, remove and move. The config must reach the hosts anyway, and a move is then one plan.
 
 **Wrong guesses.** A leader that rests sees a follower's end only a second later, so I woke it whenever a follower's watch ended. A candidate ends its watch too, and the old leader's heartbeats then spoilt the election. It now pings that follower alone.
+I also stretched the 3 s under load, as other waits are. On a busy machine a dark replica then still voted after 6 s, and a restart stopped writes for 11.7 s.
 A start also waits 250 ms for members that it does not need, since they may know that the voters went back. I first paid that in each of a start's four rounds.
 
 **Price.** If one of the last two voters dies, the log waits for it, or for the operator's word. Before, the third could have taken its place if it came back without a restart.

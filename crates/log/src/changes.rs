@@ -104,7 +104,8 @@ fn seen(state: &State, now: &Membership, (leader, peer): (usize, usize), committ
     let others = now.voters.iter().copied().filter(|it| *it != peer);
     let others_at = state.quorum_answered_at(leader, others);
     let is_hurried = state.hurried_until.is_some_and(|until| Instant::now() < until);
-    let patience = state.delays.stretch(if is_hurried { SHORT_CALL } else { VOTE_OUT_AFTER });
+    let patience = state.delays.stretch(SHORT_CALL).min(VOTE_OUT_AFTER);
+    let patience = if is_hurried { patience } else { VOTE_OUT_AFTER };
     let overdue_at = follower.gone_at.or(follower.unanswered_since.map(|since| since + patience));
     let recent = state.delays.stretch(CAMPAIGN_AFTER);
     let is_heard = overdue_at.is_none_or(|at| Instant::now() < at)
