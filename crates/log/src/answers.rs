@@ -234,6 +234,7 @@ fn ack(replica: &Replica) -> Ack {
         can_lead,
         would_lead,
         is_held_up: state.complaints.is_held_up,
+        is_waiting: replica.echoes.has_any(),
         longest_write_ms,
         is_whole: state.is_caught_up() && replica.wal.progress().is_original(),
         command_set: replica.config.command_set,

@@ -28,6 +28,10 @@ impl Echoes {
         self.own.lock().remove(&(origin, sequence));
     }
 
+    pub fn has_any(&self) -> bool {
+        !self.own.lock().is_empty()
+    }
+
     /// Undoes [`omit`]. `None` if one of those batches is no longer here.
     pub fn restore(&self, entries: &mut [Entry], origin: Option<u64>) -> Option<()> {
         let own = self.own.lock();

@@ -151,6 +151,8 @@ pub struct Ack {
     pub would_lead: bool,
     /// Its proposal is overdue, and it is not the cause.
     pub is_held_up: bool,
+    /// It has a proposal under way, so a leader that has not got it must not rest.
+    pub is_waiting: bool,
     pub longest_write_ms: u32,
     /// It has caught up since its start, in files of its own.
     pub is_whole: bool,

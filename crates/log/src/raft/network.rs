@@ -173,6 +173,9 @@ impl PeerClient {
                 Ok(Err(AppendError::Conflict { log_id, hint }))
             }
             (Answer::Appended(ack), _) => {
+                if ack.is_waiting && self.is_for_heartbeats {
+                    replica.wake();
+                }
                 note(&|follower| follower.acknowledged(count_through(last), ack));
                 // Step 6 of the start rule. openraft would commit on the followers' word alone.
                 let own_sync = fitness::until_synced(replica, last, *peer, ack);
