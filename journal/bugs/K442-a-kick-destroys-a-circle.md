@@ -57,4 +57,6 @@ It is a rule of the authority, kept as a mark among the refusals. A rule of the 
 
 **Costs.** An honest heir waits too, and so do the circle's moderators. The mark goes by dates, so a leap of time shortens the wait.
 
-**Test.** `a_moderators_kick_gives_nobody_the_right_to_erase_a_circle_for_thirty_days`, which was the expected failure. The purges of a week are a stated limit, by the argument above, and their test now demands that they pass.
+**Test.** `a_moderators_kick_gives_nobody_the_right_to_erase_a_circle_for_thirty_days`, which was the expected failure.
+
+**The purges and bans stay open.** I had made them a stated limit. A second reader, a model, refuted that: a daily allowance for what hits members of long standing would leave the clearing of a raid free. Their expected failure stays.

@@ -123,7 +123,7 @@ The rest is the expected failure in `known/wrong_clocks.rs`. It replaces the tes
 
 **Fixed.** [Only the operator's word lets a leap purge](../decisions/what-is-due.md#whose-word-makes-a-leap-count). The expected failure has become `a_leap_that_a_witness_agrees_to_purges_nothing_until_the_operator_does`.
 
-## Invites and handoffs after two wrong clocks: no fix
+## Invites and handoffs after two wrong clocks: open
 
 A server with no witness starts, and two of its clocks say that six days have passed. In one world they have. In the other they have not. Its disks, clocks and messages are the same in both, for as long as the clocks stay wrong.
 
@@ -135,3 +135,5 @@ Each commit needs a date, dates never fall, and the fold ends an invite by them.
 | The time at which it stopped | Every date is wrong, and no invite is made or ends and no handoff begins, until an operator comes. | All is right. |
 
 The first world is every lone server after a night off. The second takes two wrong clocks, which is past the one that is promised. Any wait before the leap only moves the line. The three tests in `known/wrong_clocks.rs` show what it costs.
+
+**A second reader, a model, refuted this as a limit.** The second row gives no wrong answer about an invite, and a leap of over 7 days is already treated so. It is a price: an operator's word after each stop of a server with no witness. The bug stays open.
