@@ -30,3 +30,6 @@ It could not be right, since the same loss may have taken the later decision (K9
 - A repeated text shows until its eraser's device is next online. With that device gone it stays, as any text does that its author types again.
 
 **A wrong guess.** A purge's own ranges seemed enough to follow its texts. They are not: a repeat has a new position, and a later backup can have an earlier one.
+
+**Older cases.** `season/04` no longer sets up: its owner writes an unban while her lost ban is undecided, which now fails with `LostRemovals`. It expects a repeat to give way to a later decision, which is the withdrawn feature. No copy was adapted.
+`limits/10`, `season/02`, and `devices/04`, `06` and `12` pass unchanged. The other older cases and `checks/` were not run.
