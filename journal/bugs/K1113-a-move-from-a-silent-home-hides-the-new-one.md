@@ -1,6 +1,6 @@
 # K1113: a move from a silent home hides the new one
 
-**Fixed by [key logs](../decisions/key-logs.md),** since a move that the former home cannot be told of is refused. What follows is from before them.
+**Open, behind a flag.** Since [key logs](../decisions/key-logs.md), a move that the former home cannot be told of is refused. With `--anyway` and no later `key sync` the bug stands (K1772), and `a_move_that_nobody_was_told_of_hides_no_group` is its expected failure. What follows is from before key logs.
 
 Found by the tester of replaced keys, a model. The phone left a home that was down, and joined a group. A device restored from the former home replaced the key with exit 0, and the phone wrote on.
 

@@ -1,6 +1,6 @@
 # K1564: an unlisted group that cannot hear the home keeps the old key
 
-**Open, and argued to be a limit.** No second reader has tried the argument yet.
+**Open.** A second reader found that it is a limit only for a link that has been down since the join. The expected failure cuts the link later, which could be closed.
 
 It takes two faults: the device that joined never listed the group, and the group's server is cut off from the home when the key is replaced. `key replace` then succeeds, and the old key works there until the link is back.
 

@@ -439,9 +439,11 @@ impl Account {
                             incident.server
                         ))
                     }
+                    // A home that the user has left answers so too.
                     Fault::Problem(Problem::NotRegistered) => self.output.warn(format_args!(
-                        "your home {:.12} has no account for you; register again: \
-                         guildhall register SERVER HANDLE",
+                        "your home {:.12} has no account for you; if another device has changed \
+                         your home, name the new one: guildhall home change SERVER; if not, \
+                         register again: guildhall register SERVER HANDLE",
                         incident.server
                     )),
                     // Another command has changed the home since this one began.

@@ -36,7 +36,7 @@ fn a_change_of_home_reaches_a_group_whose_join_got_no_answer() {
     assert_eq!(home_of_bob(&ada), new.hint.server.to_string());
     // A device that missed the change is told, and does not undo it.
     let (code, _, errors) = twin.run(&format!("join {link}"), b"");
-    assert!(code == 0 && errors.contains("names another home"), "{errors}");
+    assert!(code == 0 && errors.contains("another device has changed your home"), "{errors}");
     assert_eq!(home_of_bob(&ada), new.hint.server.to_string());
 }
 
@@ -73,7 +73,7 @@ fn a_link_does_not_undo_a_change_of_home_that_a_device_has_missed() {
     bob.ok(&format!("home change {}", ember.hint));
     let (code, _, errors) = twin.run(&format!("join {link}"), b"");
     assert_eq!(home_of_bob(&ada), ember.hint.server.to_string());
-    assert!(code == 0 && errors.contains("names another home"), "{errors}");
+    assert!(code == 0 && errors.contains("another device has changed your home"), "{errors}");
 }
 
 #[test]

@@ -309,6 +309,18 @@ fn a_move_that_the_home_cannot_be_told_of_changes_nothing() {
 }
 
 #[test]
+#[should_panic(expected = "K1113: the stolen phone still writes")]
+fn a_move_that_nobody_was_told_of_hides_no_group() {
+    let mut bob = Bob::new();
+    let (phone, next) = (bob.laptop.copied(&bob.world, "phone"), bob.world.server("den", 1));
+    stop_all(&mut bob.home, Signal::TERM);
+    phone.with(&bob.phrase, &format!("--timeout 5s home change {} --anyway", next.hint), 0);
+    phone.ok(&format!("join {}", bob.link));
+    start(&mut bob.home);
+    assert!(!bob.is_misled(&bob.laptop, &phone), "K1113: the stolen phone still writes");
+}
+
+#[test]
 fn key_sync_tells_a_former_home_of_a_move_that_it_missed() {
     let mut bob = Bob::new();
     let (phone, next) = (bob.laptop.copied(&bob.world, "phone"), bob.world.server("den", 1));
