@@ -29,6 +29,8 @@ It could not be right, since the same loss may have taken the later decision (K9
 - A purge is followed by a read of what it took, for at most 2 s. While an erased text's position is lost, each snapshot reads the stream's new messages, for at most 7 days.
 - A repeated text shows until its eraser's device is next online. With that device gone it stays, as any text does that its author types again.
 
+**The code did not shrink.** The change took 1,453 lines out of the two clients and put 1,641 in. The inbox's three fixes are 204 of that growth, and following erased texts took about as much as the tables had.
+
 **A wrong guess.** A purge's own ranges seemed enough to follow its texts. They are not: a repeat has a new position, and a later backup can have an earlier one.
 
 **Older cases.** `season/04` no longer sets up: its owner writes an unban while her lost ban is undecided, which now fails with `LostRemovals`. It expects a repeat to give way to a later decision, which is the withdrawn feature. No copy was adapted.
