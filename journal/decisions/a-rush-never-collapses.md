@@ -39,6 +39,17 @@ Release builds without LTO, on 32 EPYC cores, with two experiments side by side.
 | Late after 15 ms | 504, 541, 1,001 |
 | Late after 7 ms, with 512 places | 656, and 298 in calm |
 | Late after 8 ms and half a round trip, with a run that doubles at the lowest rate | 3,016, 3,852, 14,988 |
+| **Late after 8 ms and half a round trip** | 1,300, 544, 328, and 334 to 358 in calm. Every gate held. The budget of 300 is missed. |
+
+| Replicas beside 30 spinning processes, for a rush of 30 s | Outcome |
+|---|---|
+| 1,500 a second through homes, with 512 places and a task for each caller | 550 to 800 joins a second. Small groups' p99 4.9 s. |
+| The same, with at least 96 places and bare sockets | 340 to 680. Small groups' p99 33 and 27 s. |
+| **The same, and the authority's own users get its word** | 340 to 550. Small groups' p99 45 and 31 s, which is no better than 0.6.0's 43. |
+| 1,600 a second direct, with a task for each caller | 114, 142 and 153 a second in the 15 s after it, at 3 to 7 dials for a join. Two were void. |
+| **The same, with bare sockets** | 226, 252 and 216, at 15 dials. All void, since the clients lagged. |
+
+So bare sockets gain much on a quiet core, and on a starved one seem to cost dials and other groups' time. That was not traced, nor told apart from the limit on places. A seventh of those groups' users have the authority for their home, and so wait in its line.
 
 ## Wrong guesses
 
