@@ -1,13 +1,13 @@
 # Are the changed tests of 0.7.0 as strict?
 
 The reader is a model that wrote none of the changes. It read each diff against `ed94e758`, and ran none of these tests.
-[The run on real processes](features-mixed-with-faults.md) checks some of the doubts.
+[The run on real processes](features-mixed-with-faults.md) checks some of the doubts. The verdicts are on the tests as they stood at `0d3cf5e7`.
 
 ## Weaker
 
 | Test | What is no longer checked | What would mend it |
 |---|---|---|
-| `starts::a_witness_that_speaks_another_version_stops_no_group` | It has lost its standby, so no test has a standby of another release. [K1770](../bugs/K1770-a-standby-of-0.6.0-rescues-beside-a-signing-server.md) lies in that gap. | A test of each order of upgrades |
+| `starts::a_witness_that_speaks_another_version_stops_no_group` | It has lost its standby, so no test has a standby of another release. [K1770](features-mixed-with-faults.md#finds) lies in that gap. | A test of each order of upgrades |
 | `strays::a_newcomer_hears_of_a_rescue_from_a_distant_standby…` | The default client. Its author says so. The rule that no standby slows a join forces it. | An expected failure with the default client |
 | `stolen_devices::a_move_that_nobody_was_told_of_hides_no_group` (K1113) | The expected failure is deleted, but its story can still be played with `--anyway`. | The same test with that flag |
 | `stolen_devices::a_device_that_has_cleared_its_home_hides_no_group` (K1420), and its TypeScript twin | That the phone is shut out. Exit 8 is honest, but less than 0.6.0 did, and the test does not go on to `--all-listed`. | Show how the user then shuts it out |
@@ -58,3 +58,7 @@ The reader is a model that wrote none of the changes. It read each diff against 
 | K1565 | Holds. The thief's request is that of a user with no home. The half about a new id that was stolen with no home has no test. |
 | A volume's snapshot keeps purged text | Holds, while one disk must be able to restore the server. |
 | A handoff's duration, and `Full` | Hold. `Busy` and `Full` are bytes of answers, so the words "which holds for the bytes of answers" above them are wrong. |
+
+## What came of it
+
+The two refuted limits are open bugs again (`9f2b1dd6`), and K1113 has its expected failure back (`506101c6`). The reader has not seen the other mends made.
