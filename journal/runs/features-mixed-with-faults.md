@@ -1,7 +1,7 @@
 # The new features, mixed with each other and with faults
 
 A tester, a model that wrote none of them, used the manual's commands on real processes in a private network. The program was a debug build of `0d3cf5e7`, and the control was `ed94e758`.
-Two stories, which are marked \*, ran only on a slightly earlier build. Most ran once or twice, on a busy machine. None ran again after the mends.
+The stories that are marked \* ran only on a slightly earlier build. Most ran once or twice, on a busy machine. None ran again after the mends.
 
 ## Finds
 
@@ -18,7 +18,7 @@ Two smaller things have no id. `backup --follow` does not learn of new replicas,
 
 ## What held
 
-Each receipt was looked up in the final history, each position that anyone was shown was compared, and the streams that were written to were audited.
+Each position that anyone was shown was compared. In the stories of handoffs, restores, rescues, replicas and upgrades, each receipt was also looked up in the final history, and its stream was audited.
 
 | Promise | Story |
 |---|---|
