@@ -134,7 +134,12 @@ pub fn judge(evidence: Evidence) -> Verdict {
         false if is_restore => return Verdict::Hold(empty),
         false => return on_word(Doubt::Loss, empty.clone(), Verdict::Hold(empty)),
         // If the operator is wrong, the true files may turn up, and must not meet these.
-        _ => return on_word(Doubt::Copies, doubted, Verdict::Prepare(Step::Name)),
+        _ => {
+            // The word is for every copy, whether or not its replica voted at the last stop.
+            let copies = all.iter().filter(|(_, it)| it.is_copy).map(|(replica, _)| *replica);
+            let named = BTreeSet::from_iter(copies.chain(doubted)).into_iter().collect();
+            return on_word(Doubt::Copies, named, Verdict::Prepare(Step::Name));
+        }
     }
     match own.is_original() {
         // No sooner, or a start on the wrong disks would part the right ones.
