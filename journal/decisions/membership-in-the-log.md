@@ -17,6 +17,7 @@ A model of it broke in three ways at first, and its rules are kept (`gate.rs`, `
 |---|---|---|
 | Reading | A learner cannot lead. If it holds the longest log, as after a power cut at its leader, every voter that starts waits for it for ever. A voter that has received its own uncommitted removal is in the same place. | A replica that is no voter is sent only what is committed. |
 | Reading | All voters lose their disks, and a learner has the data | It writes a membership that names it a voter (`overruling.rs`). The operator's word that voters are lost uses the same step. |
+| A second reader, a model | A replica that had missed a move compared its log only with those of the members that it knew. On the operator's word it overruled a newcomer with more, and commits were lost. | Nobody overrules if any answer has a later position. |
 | Reading | Four voters may already be three, whose commits are on two disks | Four survive one lost disk, and only five survive two. |
 | A test of growth | A sole voter asks nobody, so its disk from before the growth would serve alone | It also asks every replica in its config. |
 | Three tests of refills | A replica that came back was a learner until it had been refilled. The death of either voter meanwhile stopped the log, which three voters had survived. | A former voter is promoted as soon as it answers, if the voters are even in number. That needs no larger majority. |

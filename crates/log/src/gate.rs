@@ -147,7 +147,8 @@ impl Gate {
 
     /// A peer's later answer replaces its earlier one.
     pub fn hear(&mut self, peer: usize, echo: u64, report: Report) {
-        if echo == self.nonce && self.stage == Stage::Asking && !self.lost.contains(&peer) {
+        if echo == self.nonce && self.stage == Stage::Asking {
+            self.lost.remove(&peer);
             self.answers.insert(peer, report);
         }
     }

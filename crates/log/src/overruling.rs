@@ -20,6 +20,10 @@ pub fn overrule(
     let rank = |number: usize| (all[&number].last, now.voters.contains(&number), Reverse(number));
     let members = || all.keys().copied().filter(|it| now.members.contains_key(it));
     let own = all[&replica].last;
+    // A replica that joined after `now` may have more, and no entry may outrank that.
+    if all.values().any(|it| it.last > own) {
+        return None;
+    }
     // Such a voter does not wait for this replica's log.
     let is_free = |voter: usize| {
         all.get(&voter)

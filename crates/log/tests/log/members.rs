@@ -256,6 +256,43 @@ fn if_one_of_the_last_two_is_lost_the_log_goes_on_once_the_operator_says_so() {
 }
 
 #[test]
+fn a_replica_that_missed_a_move_does_not_overrule_a_newcomer_with_more() {
+    for seed in 0..4 {
+        run(async {
+            let cluster = running(seed, 3, &[]).await;
+            cluster.until_all_vote().await;
+            cluster.kill(2);
+            cluster.addresses.lock().push("r3".into());
+            cluster.start(3).await;
+            assert!(arrange(&cluster, 0, &[0, 2, 3], &[]).await);
+            until_voters(&cluster, 0, &[0, 1, 3]).await;
+            cluster.kill(1);
+            until_voters(&cluster, 3, &[0, 3]).await;
+            cluster.write(0, 5).await;
+            cluster.kill(0);
+            cluster.start(2).await;
+            for replica in [2, 3] {
+                cluster.log(replica).give_up(BTreeSet::from([0, 1]));
+                sleep(seconds(5)).await;
+            }
+            cluster.check().await;
+        });
+    }
+}
+
+#[test]
+fn replicas_that_are_given_up_and_answer_all_the_same_count() {
+    run(async {
+        let cluster = running(1, 3, &[]).await;
+        cluster.write(1, 3).await;
+        cluster.replicas().for_each(|replica| cluster.kill(replica));
+        cluster.start_all().await;
+        cluster.log(0).give_up(BTreeSet::from([1, 2]));
+        cluster.check().await;
+    });
+}
+
+#[test]
 fn if_all_voters_lose_their_disks_the_log_goes_on_from_a_learners_and_records_the_loss() {
     for seed in 0..8 {
         run(async {

@@ -258,10 +258,12 @@ fn a_replica_that_falls_seconds_behind_its_log_stops_saying_that_it_serves() {
         site.settle().await;
         // It takes entries, but applies none until they are synced.
         site.node(follower).set_disk_delay(ms(4500), ms(4500));
+        let began = Instant::now();
         scene.say("slow").await;
-        let took = within(seconds(4), "it stops serving", || !site.status(follower).serving).await;
+        within(seconds(4), "it stops serving", || !site.status(follower).serving).await;
+        let took = began.elapsed();
         let log = &site.status(follower).logs[0];
-        assert!(took >= ms(1900) && log.applied_index < log.last_index, "{took:?}: {log:?}");
+        assert!(took >= seconds(2) && log.applied_index < log.last_index, "{took:?}: {log:?}");
         assert_eq!(log.phase, Phase::CatchingUp);
         assert_eq!(site.statuses().iter().filter(|status| status.serving).count(), 2);
 
