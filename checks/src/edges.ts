@@ -19,7 +19,7 @@ import { PinnedTransport } from "guildhall/node";
 import { liftQuotas, restartAll, startServer } from "./cluster.js";
 import { bodiesOf, frameOf, Request, versioned } from "./dishonest/wire.js";
 import { backUp, rollBackAll } from "./faults.js";
-import { Founder, QuickKey } from "./founder.js";
+import { Founder } from "./founder.js";
 import { type FrameHead, FrameHeads } from "./frames.js";
 import { must, run } from "./program.js";
 import { type Fact, recorder } from "./record.js";
@@ -63,7 +63,7 @@ async function crowd(): Promise<void> {
   const founder = await found("crowd");
   const connections = Array.from({ length: CROWD / USERS_PER_CONNECTION }, () => new PinnedTransport());
   const people = Array.from({ length: CROWD }, (_, at) => {
-    const [key, answers] = [new QuickKey(), [] as string[]];
+    const [key, answers] = [new SecretKey(), [] as string[]];
     const hear = ({ problem, status }: FrameHead) => answers.push(...[problem ?? status ?? []].flat());
     const group = founder.seenBy(key, through(addresses[0], hear, connections[at % connections.length]));
     return { key, answers, group };

@@ -1,6 +1,6 @@
 // A group's owner, who also carries entries of any author in bulk.
 
-import { createPrivateKey, type KeyObject, randomBytes, sign } from "node:crypto";
+import { randomBytes } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import {
@@ -29,24 +29,6 @@ import { now } from "./record.js";
 const LIFETIME_S = 120;
 const REPEAT_FOR_MS = 60_000;
 const NO_PROFILE = { name: "", home: null };
-
-const nativeKeys = new WeakMap<SecretKey, KeyObject>();
-
-/** As `key.sign`, which would take most of a minute to fill a large group. */
-function signQuickly(key: SecretKey, digest: string): string {
-  const base64 = (hex: string) => Buffer.from(hex, "hex").toString("base64url");
-  const jwk = () => ({ kty: "OKP", crv: "Ed25519", d: base64(key.exportSeed()), x: base64(key.public) });
-  const native = nativeKeys.get(key) ?? createPrivateKey({ format: "jwk", key: jwk() });
-  nativeKeys.set(key, native);
-  return sign(null, Buffer.concat([Buffer.from("guildhall\0"), Buffer.from(digest, "hex")]), native).toString("hex");
-}
-
-/** For a crowd on one thread, whose signing would otherwise take much of each member's time limit. */
-export class QuickKey extends SecretKey {
-  override sign(digest: string): string {
-    return signQuickly(this, digest);
-  }
-}
 
 export class Founder {
   readonly id: string;
@@ -104,7 +86,7 @@ export class Founder {
     const digest = entryDigest(this.id, creates ? "00".repeat(32) : stream, entry);
     return {
       stream: creates ? circleOf(this.id, entry) : stream,
-      entry: { ...entry, signature: signQuickly(author, digest) },
+      entry: { ...entry, signature: author.sign(digest) },
     };
   }
 
@@ -122,7 +104,7 @@ export class Founder {
 
   signJoin(user: SecretKey, stays = 0): Addressed {
     this.invite ??= new SecretKey(parseLink(this.link).invites[0]?.[1]);
-    const proof = signQuickly(this.invite, hash.admission({ group: this.id, stream: this.id, user: user.public }));
+    const proof = this.invite.sign(hash.admission({ group: this.id, stream: this.id, user: user.public }));
     return this.sign(
       { kind: "Join", invite: this.invite.public, proof, profile: NO_PROFILE },
       this.id,

@@ -5,7 +5,7 @@ import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Addressed, type Content, parseHint, SecretKey } from "guildhall";
 import { liftQuotas, restartAll, startServer } from "../cluster.js";
-import { Founder, QuickKey } from "../founder.js";
+import { Founder } from "../founder.js";
 import { now } from "../record.js";
 import { message } from "../user.js";
 import { Mock } from "./mock.js";
@@ -31,7 +31,7 @@ export async function greed({ root, note }: Stage): Promise<void> {
     await found("hall"),
     await inTurns([...Array(BYSTANDERS).keys()], (at) => found(`${at}`)),
   ];
-  const [glutton, victim] = [new QuickKey(), new QuickKey()];
+  const [glutton, victim] = [new SecretKey(), new SecretKey()];
   await founder.commit([glutton, victim].map((key) => founder.signJoin(key)));
   const carrier = founder.seenBy(glutton);
   const sign = (content: Content, stream: string, author = glutton) => founder.sign(content, stream, author);

@@ -6,7 +6,6 @@ import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { Client, type Commit, type Group, parseHint, parseLink, SecretKey } from "guildhall";
 import { PinnedTransport } from "guildhall/node";
-import { QuickKey } from "../founder.js";
 import { owned, program, run } from "../program.js";
 import { marksIn } from "../record.js";
 import { newMark } from "../user.js";
@@ -42,7 +41,7 @@ export interface Lodger {
 }
 
 export async function libraryLodger(_root: string, home: string | null): Promise<Lodger> {
-  const [key, saved] = [new QuickKey(), new Map<string, string>()];
+  const [key, saved] = [new SecretKey(), new Map<string, string>()];
   const options = {
     key,
     ...(home && { home: parseHint(home) }),
