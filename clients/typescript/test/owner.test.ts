@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { readSaved, writeSaved } from "../src/client/saved.js";
-import { Client, type Group, type Hint, Keyring, type Options, parseHint } from "../src/index.js";
+import { Client, type Group, type Hint, Keyring, type Options, parseHint, type Standby } from "../src/index.js";
 import { type Cluster, frozen, startCluster } from "./cluster.js";
 import { pinned, textsIn } from "./resident.js";
 
@@ -120,7 +120,8 @@ test("a standby rescues the group, for an owner whose key was replaced", { timeo
   await group.setStandby(null);
   assert.equal(await group.standby(), null);
   await group.setStandby(frost);
-  while ((await group.standby())?.lagS === null) await sleep(100);
+  const isGuarded = (standby: Standby | null) => standby?.lagS !== null && standby?.witness !== null;
+  while (!isGuarded(await group.standby())) await sleep(100);
 
   await frozen(cluster.emberProcesses, async () => {
     const tenure = await group.rescue();

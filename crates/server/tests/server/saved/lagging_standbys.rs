@@ -159,6 +159,8 @@ fn a_rescue_takes_the_copy_that_was_promised_and_not_the_spare_beside_it() {
         let it = Guarded::new().await;
         let (scene, owner) = (&it.scene, &it.scene.owner);
         part(scene, &scene.first, &it.standby);
+        // A call that is still on its way at the healing would bring the topic before its purge.
+        sleep(seconds(60)).await;
         let mut topics = Vec::new();
         for topic in ["rude", "better"] {
             let set = Content::Set(Setting::Topic(topic.into()));
