@@ -117,7 +117,7 @@ async fn show(account: &mut Account, name: &str) -> Outcome {
         answer => answer?,
     };
     let (value, line) = describe(&group, standby.as_ref());
-    account.output.emit(value, line)
+    account.output.emit_lines(value, line.lines())
 }
 
 fn describe(group: &Group, standby: Option<&Standby>) -> (Value, String) {

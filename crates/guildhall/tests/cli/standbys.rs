@@ -151,6 +151,7 @@ fn a_dead_standby_can_be_dismissed_once_the_lease_is_over() {
     eventually("the home is the witness", || {
         ada.column("standby show Guild", "witness")[0].is_string()
     });
+    assert!(ada.ok("standby show Guild").contains("\nWitness "));
     frost.destroy().unwrap();
     home.destroy().unwrap();
     eventually("the lease is over", || ada.run("--timeout 2s send Guild early", b"").0 != 0);
