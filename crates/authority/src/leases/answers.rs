@@ -53,6 +53,9 @@ impl Asked<'_> {
             (Role::Authority, Question::Fence { attempt, release, .. }, Some((group, _))) => {
                 let row = view.leases.holders.get(&group)?;
                 (row.standby.server == caller && !view.is_lease_in_handoff(group)).then_some(())?;
+                // A held tenure may have a successor that it has forgotten, and cannot speak for that.
+                (attempt.is_none() || view.held(group).any(|it| it.tenure.governs()))
+                    .then_some(())?;
                 let input = HolderInput::Fence { attempt: *attempt, release: release.clone() };
                 vec![LeaseStep::Holder(group, id, input)]
             }
@@ -102,6 +105,10 @@ impl Authority {
             || subjects.len() != if is_witness { 0 } else { questions.len() }
         {
             return Err(bad_request("a round has too many questions, or not one group for each"));
+        }
+        // Until its start is recorded, its disks may be from before a handoff.
+        if role == Role::Authority {
+            self.check_recorded().await?;
         }
         let asked = Vec::from_iter(questions.iter().enumerate().map(|(index, (id, question))| {
             let subject = subjects.get(index).copied();

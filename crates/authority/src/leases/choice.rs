@@ -15,7 +15,7 @@ impl Authority {
         policy.witness.clone().filter(|it| it.server != policy.key.public())
     }
 
-    /// The named one, and none if that is the standby. A server that has named none takes a home that
+    /// The named one. If there is none, or it is the standby, a home that
     /// is not `silent`: the owner's, or else the `present` one, or else a large one.
     pub(super) fn wanted_witness(
         &self,
@@ -26,8 +26,8 @@ impl Authority {
         let (chain, own) = (&group.tenure.chain, self.replica.config.key.public());
         let is_third =
             |it: &Hint| it.server != own && Some(it.server) != chain.provisions().standby;
-        if let Some(named) = self.named_witness() {
-            return Some(named).filter(is_third);
+        if let Some(named) = self.named_witness().filter(is_third) {
+            return Some(named);
         }
         let owners = group.member(&chain.owner()).and_then(|it| it.profile.home);
         let present = present.map(|it| it.server).filter(|it| group.homes.members_at(it) > 0);

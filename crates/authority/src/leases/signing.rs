@@ -43,14 +43,21 @@ impl Authority {
         views.iter().flat_map(|view| self.without_lease(view)).map(|(group, _)| group).collect()
     }
 
-    /// Takes the operator's word that none of the groups that wait has been rescued.
+    /// Takes the operator's word that none of the groups that wait has been rescued, but for those
+    /// of whose rescue this server has heard.
     pub(crate) async fn waive_leases(&self) -> Result<(), Problem> {
         for shard in &self.replica.shards {
             let view = shard.confirmed_view().await.or(Err(Problem::Unavailable))?;
             let waive = |(group, row): (_, &HolderRow)| {
                 LeaseStep::Holder(group, row.id, HolderInput::Waive)
             };
-            let steps = self.without_lease(&view).into_iter().map(waive).collect();
+            let is_silence = |(_, row): &(_, &HolderRow)| {
+                let table = self.lines.table.read();
+                let heard = table.heard(&self.replica.host, (row.id, Some(&row.standby)));
+                !row.holder.knows_of_rescue(heard)
+            };
+            let steps =
+                self.without_lease(&view).into_iter().filter(is_silence).map(waive).collect();
             log::commit(shard, steps).await.or(Err(Problem::Unavailable))?;
         }
         Ok(())

@@ -54,6 +54,13 @@ impl<W: Clone + PartialEq> Holder<W> {
         }
     }
 
+    /// Whether it has given its word for a rescue, or was last refused a lease because of one.
+    pub fn knows_of_rescue(&self, heard: impl Fn(Party<&W>) -> Option<Heard<W>>) -> bool {
+        let mut parties = self.terms.witnesses().map(Party::Witness).chain([Party::Standby]);
+        matches!(self.standing, Standing::Fenced(_))
+            || parties.any(|party| heard(party).is_some_and(|it| it.answer == Answer::Refused))
+    }
+
     /// The row after `input`, or `None` if it is over, and the group needs no lease.
     pub fn handle(mut self, input: HolderInput<W>) -> Option<Self> {
         let Terms { serial, witness, next } = self.terms.clone();

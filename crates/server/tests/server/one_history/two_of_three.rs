@@ -287,3 +287,114 @@ fn the_standbys_operator_rescues_the_groups_that_were_signed_ahead_and_no_others
         }
     });
 }
+
+/// K1591
+#[test]
+fn a_source_that_is_restored_from_before_its_handoff_gives_no_word_for_a_rescue() {
+    for is_backup in [true, false] {
+        run(async {
+            let mut it = Three::new().await;
+            it.scene.first.config.witness = Some(it.witness.hint());
+            let (scene, first) = (&it.scene, &it.scene.first);
+            let (target, keeper) =
+                (scene.site("target").await, Keeper::new(&scene.world, "keeper", first));
+            scene.owner.sign_rescue_ahead().await.unwrap();
+            sleep(seconds(2)).await;
+            keeper.back_up().await.unwrap();
+            let disks = first.back_up();
+            it.standby.crash_all();
+            scene.owner.hand_off(&target.hint()).await.unwrap();
+            for other in [&target, &it.witness, &it.home] {
+                [first, &it.standby].into_iter().for_each(|site| part(scene, site, other));
+            }
+            match is_backup {
+                true => {
+                    keeper.restore(first, &[0]).await;
+                    first.server(0).confirm_silence().await.unwrap();
+                }
+                false => first.restore(&disks).await,
+            }
+            it.standby.start_all().await;
+            sleep(seconds(10)).await;
+            let outcomes = it.standby.server(0).rescue(first.key(), false).await.unwrap();
+            assert!(matches!(outcomes[..], [(_, Reopening::Unfenced { .. })]), "{outcomes:?}");
+            scene.say("the target goes on alone").await;
+        });
+    }
+}
+
+/// K1592
+#[test]
+fn the_operators_word_on_silence_frees_no_group_whose_witness_refuses() {
+    run(async {
+        let it = Three::new().await;
+        let (wire, first) = (it.scene.wire(None), &it.scene.first);
+        [first, &it.home, &it.witness].into_iter().for_each(|site| {
+            site.each(|node| it.scene.world.cut("owner:0", node.address()));
+        });
+        [first, &it.home].into_iter().for_each(|site| it.estrange(site));
+        it.scene.owner.rescue(None).await.unwrap();
+        sleep(seconds(10)).await;
+        assert_eq!(first.status(0).groups, 1);
+        first.server(0).confirm_silence().await.unwrap();
+        it.assert_first_confirms_nothing(&wire).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "K1593: the old server gave a receipt")]
+fn a_witness_that_goes_back_to_before_its_word_renews_nothing_until_its_start_is_recorded() {
+    run(async {
+        let mut it = Three::new().await;
+        let (wire, its_own) = (it.scene.wire(None), it.scene.home("its-own").await);
+        it.witness.config.witness = Some(its_own.hint());
+        name_witness(&it.witness, &its_own);
+        sleep(seconds(30)).await;
+        let disks = it.witness.back_up();
+        [&it.scene.first, &it.home].into_iter().for_each(|site| it.estrange(site));
+        it.scene.owner.rescue(None).await.unwrap();
+        it.assert_first_confirms_nothing(&wire).await;
+        its_own.crash_all();
+        it.witness.restore(&disks).await;
+        for _ in 0..5 {
+            sleep(seconds(3)).await;
+            assert!(!confirms(&it.scene, &wire, 0).await, "K1593: the old server gave a receipt");
+        }
+    });
+}
+
+/// K1774
+#[test]
+fn a_server_that_names_the_standby_as_its_witness_takes_a_home() {
+    run(async {
+        let it = Three::new().await;
+        name_witness(&it.scene.first, &it.standby);
+        sleep(seconds(20)).await;
+        it.assert_witness_is(&it.home).await;
+        it.scene.first.crash_all();
+        it.scene.owner.rescue(None).await.unwrap();
+    });
+}
+
+/// A standby of an earlier release rescues without asking for anybody's word.
+#[test]
+#[should_panic(expected = "K1770: it signs with no lease")]
+fn a_server_whose_standby_speaks_another_version_stops_when_it_is_cut_off() {
+    use crate::reachable::versions::{Later, upgrade};
+    let signs = async |is_other_version| {
+        let scene = Scene::new(Policy::Full).await;
+        let (standby, witness) = (scene.site("standby").await, scene.home("witness").await);
+        scene.owner.set_standby(Some(&standby.hint())).await.unwrap();
+        sleep(seconds(5)).await;
+        if is_other_version {
+            upgrade(&standby, Later::Incompatible);
+        }
+        name_witness(&scene.first, &witness);
+        sleep(seconds(30)).await;
+        [&standby, &witness].into_iter().for_each(|site| part(&scene, &scene.first, site));
+        sleep(seconds(30)).await;
+        confirms(&scene, &scene.wire(None), 0).await
+    };
+    assert!(!run(signs(false)));
+    assert!(!run(signs(true)), "K1770: it signs with no lease");
+}
