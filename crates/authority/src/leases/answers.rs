@@ -53,9 +53,11 @@ impl Asked<'_> {
             (Role::Authority, Question::Fence { attempt, release, .. }, Some((group, _))) => {
                 let row = view.leases.holders.get(&group)?;
                 (row.standby.server == caller && !view.is_lease_in_handoff(group)).then_some(())?;
-                // A held tenure may have a successor that it has forgotten, and cannot speak for that.
-                (attempt.is_none() || view.held(group).any(|it| it.tenure.governs()))
-                    .then_some(())?;
+                // A held tenure may have forgotten a successor, which only a witness can stop.
+                let is_held = !view.held(group).any(|it| it.tenure.governs());
+                if attempt.is_some() && is_held && row.holder.terms().witness.is_some() {
+                    return None;
+                }
                 let input = HolderInput::Fence { attempt: *attempt, release: release.clone() };
                 vec![LeaseStep::Holder(group, id, input)]
             }

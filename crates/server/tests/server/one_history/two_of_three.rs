@@ -323,6 +323,30 @@ fn a_source_that_is_restored_from_before_its_handoff_gives_no_word_for_a_rescue(
     }
 }
 
+#[test]
+#[should_panic(expected = "K1591: the rescue serves beside the target")]
+fn a_restored_source_with_no_witness_gives_no_word_for_a_rescue() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (standby, target) = (scene.site("standby").await, scene.site("target").await);
+        let keeper = Keeper::new(&scene.world, "keeper", &scene.first);
+        scene.owner.set_standby(Some(&standby.hint())).await.unwrap();
+        sleep(seconds(2)).await;
+        scene.owner.sign_rescue_ahead().await.unwrap();
+        sleep(seconds(2)).await;
+        keeper.back_up().await.unwrap();
+        standby.crash_all();
+        scene.owner.hand_off(&target.hint()).await.unwrap();
+        [&scene.first, &standby].into_iter().for_each(|site| part(&scene, site, &target));
+        keeper.restore(&scene.first, &[0]).await;
+        standby.start_all().await;
+        sleep(seconds(10)).await;
+        standby.server(0).rescue(scene.first.key(), false).await.unwrap();
+        assert_eq!(target.status(0).groups, 1);
+        assert_eq!(standby.status(0).groups, 0, "K1591: the rescue serves beside the target");
+    });
+}
+
 /// K1592
 #[test]
 fn the_operators_word_on_silence_frees_no_group_whose_witness_refuses() {
