@@ -112,7 +112,7 @@ export class Spy {
 
   /** Passes on an open as a home that holds `streams` would. The snapshot's streams then start unasked. */
   async passThin(tenure: number, request: Uint8Array, streams: Held["streams"]): Promise<string> {
-    const held = { trunk: await this.open(), streams, staples: null };
+    const held = { trunk: await this.open(), streams, staples: null, wants_short: false };
     return this.ask({
       kind: "Pass",
       tenure,

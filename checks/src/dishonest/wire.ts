@@ -65,6 +65,7 @@ const Held = struct({
     ),
   ),
   staples: option(Hash),
+  wants_short: bool,
 });
 export type Held = Infer<typeof Held>;
 
