@@ -237,15 +237,13 @@ const STORIES: Record<string, (scene: Awaited<ReturnType<typeof guild>>) => Asyn
     assert.equal(owner.outbox.get("topic")?.failure, "Lost");
     assert.equal((await phone.snapshot()).streams[0]?.state.settings.topic, "new");
   },
-  async *"adding its id again makes a lost circle anew, once"({ owner }) {
+  async *"a lost circle that was left keeps its id"({ owner }) {
     yield;
     const circle = await owner.outbox.createCircle("match", "Match");
     await owner.leave(circle);
     yield;
     await idle(owner);
-    const again = () => owner.outbox.createCircle("match", "Match");
-    const made = await again();
-    assert.deepEqual([made === circle, await again(), (await owner.snapshot()).streams.length], [false, made, 2]);
+    assert.equal(await owner.outbox.createCircle("match", "Match"), circle);
   },
   async *"adding an id again retries its refused repeat"({ owner, newcomer }) {
     const circle = await owner.createCircle("Inner");

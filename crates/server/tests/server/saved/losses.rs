@@ -299,7 +299,7 @@ fn a_lost_entry_that_another_has_landed_again_is_told_of_when_it_is_lost_again()
 }
 
 #[test]
-fn a_lost_join_and_a_lost_circle_are_told_and_the_circle_is_repeated_as_another() {
+fn a_lost_join_and_a_lost_circle_are_told_and_repeated() {
     run(async {
         let (scene, home, member) = witnessed().await;
         let backup = back_up(&scene.first).await;
@@ -314,17 +314,16 @@ fn a_lost_join_and_a_lost_circle_are_told_and_the_circle_is_repeated_as_another(
         assert!(member.group.snapshot().await.unwrap().stream(circle).is_none());
         for group in [&newcomer.group, &member.group] {
             assert!(!group.lost().is_empty() && group.lost().iter().all(|it| !it.is_certain));
+            for lost in group.lost() {
+                assert!(group.repeat(&lost).await.unwrap().unwrap().position() >= ONE);
+            }
         }
-        let join = newcomer.group.repeat(&newcomer.group.lost()[0]).await.unwrap().unwrap();
-        assert!(join.position() >= ONE);
         newcomer.group.snapshot().await.unwrap();
-        // A circle's id covers the tenure that made it.
-        let [creation, message] = <[_; 2]>::try_from(member.group.lost()).unwrap();
-        member.group.repeat(&creation).await.unwrap().unwrap();
-        let refusal = guildhall_protocol::Refusal::NoAccess;
-        assert_eq!(member.group.repeat(&message).await.err(), Some(refusal.into()));
-        let snapshot = member.group.snapshot().await.unwrap();
-        assert!(snapshot.streams().len() == 2 && snapshot.stream(circle).is_none());
+        let base = member.group.chain().unwrap().current().position(0);
+        assert_eq!(
+            member.group.snapshot().await.unwrap().stream(circle).unwrap().readable(),
+            base..base + 2
+        );
     });
 }
 

@@ -365,9 +365,7 @@ fn a_bot_can_answer_again_once_a_newcomer_with_a_retracted_name_has_repeated_the
         newcomer.group.snapshot().await.unwrap_err();
         newcomer.group.repeat(&newcomer.group.lost()[0]).await.unwrap();
         assert_eq!(newcomer.group.snapshot().await.unwrap().streams()[0].member().profile.name, "");
-        let made = answer().await;
-        assert!(made != left && answer().await == made);
-        assert_eq!(scene.owner.snapshot().await.unwrap().streams().len(), 3);
+        assert_eq!(answer().await, left);
     });
 }
 

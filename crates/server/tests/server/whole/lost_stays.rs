@@ -224,7 +224,7 @@ fn a_stay_that_was_never_read_is_given_once_its_end_is_lost() {
 }
 
 #[test]
-fn a_circle_that_is_made_anew_has_lost_all_that_it_had() {
+fn a_circle_that_is_made_again_has_lost_all_that_it_had() {
     for_each_reader(Policy::Full, async |story, mut app| {
         let (backup, group) = (story.back_up().await, &story.member.group);
         let circle = group.create_circle("late", Policy::Full).await.unwrap();
@@ -233,7 +233,7 @@ fn a_circle_that_is_made_anew_has_lost_all_that_it_had() {
         app.session = None;
         story.restore(&backup).await;
         group.snapshot().await.unwrap();
-        let circle = group.create_circle("late", Policy::Full).await.unwrap();
+        group.repeat(&group.lost()[0]).await.unwrap().unwrap();
         group.send_text(circle, "new").await.unwrap();
         assert_eq!(app.read().await, ["new"]);
     });
