@@ -188,7 +188,9 @@ test("what a declared loss takes is sent again, once", { timeout: 300_000 }, asy
   for (const isLate of [true, false]) {
     await Promise.all([restore(), isLate && outwait()]);
     const { group, outbox } = await start();
-    const { loss } = (await group.locate()).current;
+    // The home may have yet to hear of this loss.
+    await group.snapshot();
+    const { loss } = group.chain?.current ?? assert.fail();
     const isRepeated = () => (outbox.get("b")?.position ?? 0n) >> 40n === BigInt(loss);
     if (!isRepeated()) await new Promise((resolve) => outbox.onChange(() => isRepeated() && resolve(null)));
     assert.deepEqual([await texts(), group.lost()], [["kept", "a", "b"], []]);
