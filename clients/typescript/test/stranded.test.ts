@@ -227,6 +227,7 @@ describe("each on servers of its own", { concurrency: 3 }, () => {
     const standby = { ...to, web: target.url };
     await group.setStandby(standby);
     while ((await group.standby(standby))?.lagS === null) await sleep(100);
+    while ((await group.standby(standby))?.witness === null) await sleep(100);
     await source.kill();
     assert.equal((await group.rescue(standby)).server, to.server);
     assert.deepEqual(await textsIn(member, hidden), ["before"]);
