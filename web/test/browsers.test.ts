@@ -91,8 +91,9 @@ for (const [browser, variable] of [
     await sees(page, ".timeline", "from frost");
     await page.locator(".retract").click();
     await page.locator(".withheld").wait();
-    const called = await page.evaluate(() => performance.getEntriesByType("resource").map(({ name }) => name));
-    assert.deepEqual([...new Set(called.map((name) => new URL(name).origin))], [url]);
+    const called = await page.evaluate(() => performance.getEntriesByType("resource").map((entry) => entry.toJSON()));
+    const calls = called.map((it) => `${it.name} from ${it.startTime | 0} ms, first byte at ${it.responseStart | 0}`);
+    assert.deepEqual([...new Set(called.map(({ name }) => new URL(name).origin))], [url], calls.join("\n"));
 
     const bookmark = await page.evaluate(() => location.href);
     await page.browser().close();
