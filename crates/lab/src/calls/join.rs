@@ -11,14 +11,14 @@ use guildhall_client::{Client, Environment, Options, View};
 use guildhall_host::{Frames, SystemClock, SystemRandom};
 use guildhall_protocol::limits::FRAME_BYTES_MAX;
 use guildhall_protocol::{
-    CommitId, Frame, Hint, InviteLink, SecretKey, StreamSnapshot, decode, encode,
+    CommitId, Frame, Hint, InviteLink, SecretKey, StreamSnapshot, decode_message, encode,
 };
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 
 use super::command_line::{printed, run_to_file};
 use super::library::catch_up;
-use super::meter::{Meter, Readings};
+use super::meter::{Meter, Metered, Readings};
 use super::stage::{Stage, new_client};
 use super::table::{GAP, milliseconds, print_row};
 
@@ -85,9 +85,9 @@ async fn join(Task { key, link, home }: Task) -> anyhow::Result<Joined> {
 
     ensure!(session.snapshot().streams().len() == link.invites.len(), "a circle is missing");
     ensure!(session.is_connected() && session.is_via_home() == via_home, "it took another way");
-    let (Some(chain), Some(open)) = (readings.calls.first(), readings.calls.last()) else {
-        bail!("it made no call");
-    };
+    let chain = readings.calls.iter().find(|call| !call.reply.is_empty());
+    let chain = chain.context("no call was answered")?;
+    let (open, snapshot) = open_among(&readings.calls).await?;
     let mut times = vec![("", ended - began)];
     // A home sends the chain and the snapshot in one response.
     times.extend(match via_home {
@@ -105,25 +105,30 @@ async fn join(Task { key, link, home }: Task) -> anyhow::Result<Joined> {
     let times =
         times.into_iter().map(|(name, time)| (name.into(), "ms".into(), milliseconds(time)));
     let size = |(name, bytes): (&str, usize)| (name.into(), "B".into(), bytes as f64);
-    let sizes = sizes(&readings, &snapshot_in(&open.reply).await?)?.into_iter().map(size);
+    let sizes = sizes(&readings, &snapshot)?.into_iter().map(size);
     Ok(Joined { screen, figures: times.chain(sizes).collect() })
 }
 
-/// The snapshot's frame, with its prefix. A chain and status frames may come before it.
-async fn snapshot_in(reply: &[u8]) -> anyhow::Result<Bytes> {
-    let reply = stream::iter([Ok(Bytes::copy_from_slice(reply))]);
-    let mut frames = Frames::new(reply.boxed(), FRAME_BYTES_MAX);
-    loop {
-        let frame = frames.next_prefixed().await?.context("the last response has no snapshot")?;
-        if !Frame::is_chain(&frame) && !Frame::is_status(&frame) {
-            return Ok(frame);
+/// The call that brought the snapshot, and that frame with its prefix. It need not be the last call: a
+/// slow open is sent to a second replica too, and a source may be asked for its word.
+async fn open_among(calls: &[Metered]) -> anyhow::Result<(&Metered, Bytes)> {
+    for call in calls.iter().rev() {
+        let reply = stream::iter([Ok(Bytes::copy_from_slice(&call.reply))]);
+        let mut frames = Frames::new(reply.boxed(), FRAME_BYTES_MAX);
+        // A call that lost the race may end in the middle of a frame.
+        while let Ok(Some(frame)) = frames.next_prefixed().await {
+            if let Ok(Frame::Snapshot { .. }) = decode_message(&frame[4..]) {
+                return Ok((call, frame));
+            }
         }
     }
+    let sizes = Vec::from_iter(calls.iter().map(|call| call.reply.len()));
+    bail!("no response has a snapshot; their sizes are {sizes:?}")
 }
 
 fn sizes(readings: &Readings, snapshot: &[u8]) -> anyhow::Result<Vec<(&'static str, usize)>> {
-    let Frame::Snapshot { statement, streams } = decode(&snapshot[4..])? else {
-        bail!("the last answer is no snapshot");
+    let Frame::Snapshot { statement, streams } = decode_message(&snapshot[4..])? else {
+        bail!("the frame is no snapshot");
     };
     let sum = |size: fn(&StreamSnapshot) -> usize| streams.iter().map(size).sum::<usize>();
     let slots = sum(|part| part.page.as_ref().map_or(0, |page| page.span.slots.0.len()));
