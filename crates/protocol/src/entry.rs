@@ -212,7 +212,7 @@ impl Content {
     }
 
     /// The same, as the positions that it names.
-    fn named(&self) -> std::borrow::Cow<'_, [Positions]> {
+    pub fn named(&self) -> std::borrow::Cow<'_, [Positions]> {
         let one = |range| std::iter::once(range).collect::<Vec<_>>().into();
         match self {
             Self::Retract { position, .. } => one(*position..position.saturating_add(1)),

@@ -1,0 +1,252 @@
+"""The installed package, against a real server."""
+
+import asyncio
+import sqlite3
+import subprocess
+import sys
+import tempfile
+import threading
+import unittest
+from pathlib import Path
+
+from guildhall import (
+    Client,
+    Commit,
+    Content,
+    Event,
+    Group,
+    GuildhallError,
+    History,
+    ItemStatus,
+    Keys,
+    Session,
+    Span,
+    Storage,
+    Store,
+    Tail,
+    View,
+    each,
+)
+from server import Server, server
+
+HERE = Path(__file__).resolve().parent
+BOT = HERE.parent / "examples/tournament.py"
+CHAT = View(tail=Tail.MESSAGES)
+
+
+class Database(Store):
+    def __init__(self) -> None:
+        self.lock, self.is_full = threading.Lock(), False
+        self.connection = sqlite3.connect(":memory:", check_same_thread=False)
+        self.connection.executescript("create table saved(state); insert into saved values(null)")
+
+    def read(self) -> bytes | None:
+        with self.lock:
+            state: bytes | None = self.connection.execute("select state from saved").fetchone()[0]
+            return state
+
+    def swap(self, old: bytes | None, new: bytes) -> bool:
+        if self.is_full:
+            raise OSError("the disk is full")
+        with self.lock, self.connection:
+            change = "update saved set state = ? where state is ?"
+            return self.connection.execute(change, (new, old)).rowcount == 1
+
+
+def memory() -> Storage:
+    return Storage.custom(Database())
+
+
+async def texts_of(session: Session, count: int) -> list[str]:
+    """Reads and confirms events until they have brought so many texts."""
+    texts: list[str] = []
+    while len(texts) < count:
+        event = await session.next()
+        assert event is not None
+        if isinstance(event, Event.COMMITS):
+            texts += [
+                it.content.text for it in event.commits if isinstance(it.content, Content.TEXT)
+            ]
+        await session.confirm()
+    return texts
+
+
+async def post(group: Group, *texts: str, stream: str | None = None) -> None:
+    for text in texts:
+        await group.outbox().add_text(text, stream or group.id(), text)
+    await group.outbox().landed(texts[-1])
+
+
+class Library(unittest.IsolatedAsyncioTestCase):
+    server: Server
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        cls.server = cls.enterClassContext(server())
+
+    async def asyncSetUp(self) -> None:
+        await self.enterAsyncContext(asyncio.timeout(600))
+
+    async def found(self) -> tuple[Group, str]:
+        owner = Client(Keys.generate(), "Olga")
+        group = await owner.found(self.server.hint, "Hall", History.FULL, memory())
+        return group, await group.invite()
+
+    async def test_a_reader_resumes_from_what_was_confirmed_and_persisted(self) -> None:
+        hall, link = await self.found()
+        await post(hall, "one", "zwei é\0")
+        keys, storage = Keys.generate(), memory()
+        client = Client(keys, "Ada", home=self.server.hint)
+        await client.register("ada")
+        self.assertIsNone(await client.load(storage))
+        session = await client.join(link, storage, CHAT)
+        self.assertEqual(await texts_of(session, 2), ["one", "zwei é\0"])
+        await post(hall, "shown, and never confirmed")
+        while not isinstance(await session.next(), Event.COMMITS):
+            await session.confirm()
+        await session.group().persist()
+        await session.stop()
+        self.assertIsNone(await session.next())
+
+        await post(hall, "while away")
+        again = Client(Keys.from_text(keys.to_text()), "Ada", home=self.server.hint)
+        group = await again.load(storage)
+        assert group
+        session = await group.resume(CHAT)
+        self.assertEqual(await texts_of(session, 2), ["shown, and never confirmed", "while away"])
+        session.reconnect()
+        await post(hall, "live")
+        self.assertEqual(await texts_of(session, 1), ["live"])
+
+    async def test_a_waiting_session_is_given_a_channel_to_follow(self) -> None:
+        hall, link = await self.found()
+        news, other = [await hall.create_channel(name, History.FULL) for name in ("news", "other")]
+        await post(hall, "not followed", stream=other)
+        await post(hall, "first screen", stream=news)
+        session = await Client(Keys.generate(), "Ada").join(link, memory(), CHAT)
+        reading = asyncio.create_task(texts_of(session, 1))
+        listed = [(it.id, it.name) for it in await session.group().channels()]
+        self.assertEqual(listed, [(news, "news"), (other, "other")])
+        self.assertRaises(GuildhallError.Refused, session.follow, hall.id())
+        session.follow(news)
+        self.assertEqual(await reading, ["first screen"])
+        await post(hall, "live", stream=news)
+        self.assertEqual(await texts_of(session, 1), ["live"])
+
+    async def test_cancelled_calls_lose_no_event(self) -> None:
+        hall, link = await self.found()
+        session = await Client(Keys.generate(), "Ada").join(link, memory(), CHAT)
+        sent = [str(number) for number in range(20)]
+        for turns, text in enumerate(sent):
+            await post(hall, text)
+            call = asyncio.create_task(session.next())
+            await asyncio.sleep(turns / 10_000)
+            call.cancel()
+        self.assertEqual(await texts_of(session, len(sent)), sent)
+
+    async def test_pages_go_back_through_history_and_show_a_purge(self) -> None:
+        hall, _ = await self.found()
+        await post(hall, *map(str, range(7)))
+        status = (await hall.outbox().landed("3")).status
+        assert isinstance(status, ItemStatus.SENT)
+        purged = Span(start=status.position, end=status.position + 1)
+        await hall.purge(hall.id(), [purged])
+        left = (await hall.streams())[0].readable
+        commits: list[Commit] = []
+        while (page := await hall.page(hall.id(), left, 3, backwards=True)).commits:
+            left, commits = page.left, page.commits + commits
+        self.assertEqual([it.position for it in commits], list(range(len(commits))))
+        texts = [it.content.text for it in commits if isinstance(it.content, Content.TEXT)]
+        self.assertEqual(texts, ["0", "1", "2", "4", "5", "6"])
+        self.assertEqual(commits[status.position].purged_by, commits[-1].position)
+        self.assertEqual(commits[-1].purges, [purged])
+
+    async def test_what_is_added_in_an_outage_lands_once_from_two_clients_of_one_store(
+        self,
+    ) -> None:
+        hall, link = await self.found()
+        keys, storage = Keys.generate(), memory()
+        first = (await Client(keys, "Ada").join(link, storage, View(tail=Tail.OFF))).group()
+        with self.server.paused():
+            await first.outbox().add_text("hello", first.id(), "hello")
+            second = await Client(keys, "Ada").load(storage)
+            assert second
+            self.assertEqual([it.status for it in second.outbox().items()], [ItemStatus.WAITING()])
+        await asyncio.gather(post(first, "hello", "end"), post(second, "hello", "end"))
+        await post(hall, "last")
+        self.assertEqual(await texts_of(await hall.resume(CHAT), 3), ["hello", "end", "last"])
+
+    async def test_bad_input_refusals_and_a_failing_store_are_told_apart(self) -> None:
+        hall, link = await self.found()
+        keys, database = Keys.generate(), Database()
+        client, storage = Client(keys, "Ada"), Storage.custom(database)
+        self.assertRaisesRegex(GuildhallError.Invalid, "no key", Keys.from_text, "secret")
+        with self.assertRaisesRegex(GuildhallError.Invalid, "no invite link"):
+            await client.join(link[:-9], storage, CHAT)
+        with self.assertRaisesRegex(GuildhallError.Invalid, "no content"):
+            await hall.outbox().add("odd", hall.id(), Content.OTHER("{"))
+        group = (await client.join(link, storage, CHAT)).group()
+        database.is_full = True
+        with self.assertRaisesRegex(GuildhallError.Storage, "the disk is full"):
+            await group.persist()
+        database.is_full = False
+        await hall.outbox().add("ban", hall.id(), Content.BAN(keys.user()))
+        await hall.outbox().landed("ban")
+        with self.assertRaisesRegex(GuildhallError.Refused, "banned"):
+            await client.join(link, memory(), CHAT)
+
+    async def test_the_guides_bot_misses_and_doubles_nothing_through_30_kills(self) -> None:
+        self.assertIn(BOT.read_text(), (HERE.parents[2] / "docs/guide.md").read_text())
+        directory, keys, matches = (
+            self.enterContext(tempfile.TemporaryDirectory()),
+            Keys.generate(),
+            15,
+        )
+        Path(directory, "bot.key").write_text(keys.to_text() + "\r\n")
+
+        def start() -> tuple[subprocess.Popen[str], str]:
+            command = [sys.executable, str(BOT), self.server.hint]
+            bot = subprocess.Popen(command, cwd=directory, stdout=subprocess.PIPE, text=True)
+            self.enterContext(bot)
+            self.addCleanup(bot.kill)
+            assert bot.stdout
+            return bot, bot.stdout.readline()
+
+        bot, link = start()
+
+        async def kill_after(seconds: float) -> None:
+            nonlocal bot
+            await asyncio.sleep(seconds)
+            self.assertIsNone(bot.poll(), "the bot had ended by itself")
+            bot.kill()
+            bot, _ = await asyncio.to_thread(start)
+
+        rival = Keys.generate()
+        await Client(rival, "Bob").join(link, memory(), CHAT)
+        ada = (await Client(Keys.generate(), "Ada").join(link, memory(), CHAT)).group()
+        for match in range(matches):
+            await ada.outbox().add_text(f"match {match}", ada.id(), f"!match {rival.user()}")
+            await ada.outbox().landed(f"match {match}")
+            await kill_after(0.008 * match)
+        while len(offers := await ada.offers()) < matches:
+            await asyncio.sleep(0.05)
+        for match, offer in enumerate(offers):
+            await ada.accept(offer.circle)
+            for time in "12":
+                await ada.outbox().add_text(f"won {match} {time}", offer.circle, "!won")
+            await ada.outbox().landed(f"won {match} 2")
+            await kill_after(0.008 * match)
+        results = 0
+        async for it in each(await ada.texts()):
+            results += it.text == "Ada has won"
+            if results == matches:
+                break
+        await kill_after(1)
+
+        referee = await Client(keys, "Referee").load(Storage.file(f"{directory}/league.state"))
+        assert referee
+        counts = []
+        for stream in await referee.streams():
+            commits = (await referee.page(stream.id, stream.readable, 500)).commits
+            counts.append(sum(isinstance(it.content, Content.TEXT) for it in commits))
+        self.assertEqual(counts, [2 * matches] + [3] * matches)

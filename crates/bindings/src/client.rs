@@ -1,0 +1,148 @@
+//! One user, and the ways to a group.
+
+use std::sync::Arc;
+
+use guildhall_client::{Error, Options};
+use guildhall_host::{Random, SystemRandom};
+use guildhall_net::{NetOptions, system_host};
+use guildhall_protocol::{Hint, InviteLink, Keyring, Policy, SecretKey, decode, encode};
+
+use crate::error::{Result, invalid, parse};
+use crate::group::Group;
+use crate::runtime::{RUNTIME, run};
+use crate::session::{Session, View};
+use crate::storage::Storage;
+
+/// A user's keys.
+#[derive(uniffi::Object)]
+pub struct Keys(Keyring);
+
+#[uniffi::export]
+impl Keys {
+    /// A new user. Store `to_text` before the first join, and have them save the `phrase`.
+    #[uniffi::constructor]
+    pub fn generate() -> Self {
+        let mut random = [0; 16];
+        SystemRandom.fill(&mut random);
+        Self(Keyring::generate(random))
+    }
+
+    /// What `to_text` or TypeScript's `export` gave, or one key's seed as 64 hexadecimal digits.
+    #[uniffi::constructor]
+    pub fn from_text(text: &str) -> Result<Self> {
+        let bytes = hex::decode(text.trim_start_matches('\u{feff}').trim());
+        let bytes = bytes.map_err(|_| invalid("key", "it is not hexadecimal"))?;
+        Ok(Self(match bytes[..].try_into() {
+            Ok(seed) => SecretKey::from_seed(seed).into(),
+            Err(_) => decode(&bytes).map_err(|cause| invalid("key", cause))?,
+        }))
+    }
+
+    /// The secret keys, without the phrase.
+    pub fn to_text(&self) -> String {
+        hex::encode(encode(&self.0))
+    }
+
+    /// The user's id.
+    pub fn user(&self) -> String {
+        self.0.user().to_string()
+    }
+
+    /// The recovery phrase, which only keys that were just generated have.
+    pub fn phrase(&self) -> Option<String> {
+        self.0.phrase().map(|phrase| phrase.to_string())
+    }
+}
+
+/// How much history a new member may read.
+#[derive(uniffi::Enum)]
+pub enum History {
+    SinceJoin,
+    Full,
+}
+
+impl From<History> for Policy {
+    fn from(history: History) -> Self {
+        match history {
+            History::SinceJoin => Self::SinceJoin,
+            History::Full => Self::Full,
+        }
+    }
+}
+
+/// One user on one device.
+#[derive(uniffi::Object)]
+pub struct Client(guildhall_client::Client);
+
+#[uniffi::export]
+impl Client {
+    /// `name` is the one that they join under. `home` is their server, as `KEY@host:port,...`.
+    /// With `repeats_lost`, the outbox sends its items again if a declared loss takes them, as suits a bot.
+    #[uniffi::constructor(default(home = None, repeats_lost = false))]
+    pub fn new(
+        keys: &Keys,
+        name: String,
+        home: Option<String>,
+        repeats_lost: bool,
+    ) -> Result<Self> {
+        let home = home.map(|home| parse("server", &home)).transpose()?;
+        let asks_before_repeating = !repeats_lost;
+        let options = Options { name, home, asks_before_repeating, ..Options::default() };
+        let _inside = RUNTIME.enter();
+        let environment = (&system_host(NetOptions::user())).into();
+        Ok(Self(guildhall_client::Client::new(keys.0.clone(), environment, options)))
+    }
+
+    /// Opens an account at the home, with its operator's `token` if that needs one.
+    #[uniffi::method(default(token = None))]
+    pub async fn register(&self, handle: String, token: Option<String>) -> Result<()> {
+        let client = self.0.clone();
+        Ok(run(async move {
+            match token {
+                Some(token) => client.register_with_token(&handle, &token).await,
+                None => client.register(&handle).await,
+            }
+        })
+        .await?)
+    }
+
+    /// Joins by an invite link, and returns with verified state, the first screen and an open tail.
+    /// It goes on from what `storage` has of the group. Joining again is harmless.
+    pub async fn join(&self, link: &str, storage: &Storage, view: View) -> Result<Arc<Session>> {
+        let (link, view): (InviteLink, _) = (parse("invite link", link)?, view.into());
+        let (client, storage) = (self.0.clone(), storage.clone());
+        run(async move {
+            let group = client.open(storage, async { Ok(client.invited(&link)) }).await?;
+            Ok(Session::new(group.join(&link, &view).await?))
+        })
+        .await
+    }
+
+    /// The group in `storage`. If there is none, it is founded at `server` and kept there.
+    pub async fn found(
+        &self,
+        server: &str,
+        name: String,
+        history: History,
+        storage: &Storage,
+    ) -> Result<Arc<Group>> {
+        let server: Hint = parse("server", server)?;
+        let (client, storage) = (self.0.clone(), storage.clone());
+        run(async move {
+            let founding = client.found(&server, &name, history.into());
+            Ok(Group::new(client.open(storage, founding).await?))
+        })
+        .await
+    }
+
+    /// The group in `storage`, if there is one. It needs no server.
+    pub async fn load(&self, storage: &Storage) -> Result<Option<Arc<Group>>> {
+        let (client, storage) = (self.0.clone(), storage.clone());
+        // Only an empty store gets as far as the error.
+        match run(async move { client.open(storage, async { Err(Error::NotMember) }).await }).await
+        {
+            Err(Error::NotMember) => Ok(None),
+            opened => Ok(Some(Group::new(opened?))),
+        }
+    }
+}
