@@ -1,0 +1,68 @@
+# The last break: wire 6, data format 6 and stream format 4
+
+**Problem.** Every release so far cut off every installed app and every other server, because BCS has no lengths on variants and no room in structures. The running code also carries a switch for each old rule of applying.
+This release breaks once more, to formats that can grow, and takes in what channels, key logs, leases, zones and overload need.
+
+**State.** The numbers are raised, and the rows marked *built* are on main. Until the others are built, the three formats may still change, and no build of them counts as released.
+
+## What goes in
+
+| For | Hashed history (stream format 4) | Wire 6 | Stored (data format 6) | State |
+|---|---|---|---|---|
+| Growth | `Settings`, `Roots` and a channel's row end in tagged bytes | | A log's letters, memberships and index end in tagged bytes. Each member says which commands it can apply. | Built |
+| [Channels](channels.md) | `Channel`, `BeginChannel`; the list's root and a citation in `Roots` | Asks name channels | A table of the list and of past rights | Built |
+| Key logs | `Rehome` | A proof of the home; lists of changes | A residence in vaults | Built |
+| Leases | | Leases, words and releases; rescues signed ahead; vouches by changes | A table of leases | Built |
+| Runs | | A start is recorded with the witness | A table of witnesses | Built |
+| Zones | | Membership in letters | Membership in the log | Built |
+| Single faults | `Locked`; a circle's `Create` names its tenure | No seal from below a floor | | Built |
+| Size | | | Tables [in parts](../bugs/K1740-a-checkpoint-is-refused-past-8-million-members.md) | Built |
+| Overload | | Credit on trunks; the authority's signed word that it is full | | See its own entry |
+| New positions after an unclean stop | `Jump`, by the authority, before a stream's first commit after such a start. An offset in `Roots` and `Header`, hashed only if it is not 0. | | | Not built |
+| Shelved copies | An entrustment that outlasts later records | | | Not built |
+| A rescued group's dates | | The owner's order bears her clock | | Not built |
+| Passes, edits, reactions, imports | `Annex` ends in tagged bytes | | | Not built |
+| Growth of the rest | Below | Below | One converter, below | Not built |
+| The compact roster | Same roots | | A new table for rows | Not built. It can come later by a switch, since a checkpoint is one replica's own. |
+
+## How a structure grows
+
+`Extensions` is a list of at most 16 tagged byte strings, in order, of at most 1 KiB. It is hashed and relayed as it is. A tag's high bit says "must understand".
+
+| Option | Verdict |
+|---|---|
+| A self-describing encoding, such as Protocol Buffers | It has no one encoding for a value, and hashed history would still need BCS. Weighed on paper. |
+| A length before every variant and a list after every structure | One or two bytes in every slot and row, and the readers of slots that go by offsets would all change. Weighed on paper. |
+| **A third form of an option that the structure already has** | Chosen. It costs nothing while it is empty, and old bytes decode as they are. Formats 2 and 3 grew so, but with no lengths. |
+
+Still to end so: `Annex` (by `turn`), a member's and an invite's row, `Statement`, `Ask`, `Submit`, `Card` and the chain's records.
+
+## How an enum grows
+
+Each open enum gets one last variant, which holds a tag and bytes. A later release adds kinds inside it, so they carry their length and no present variant changes.
+
+| Unknown | A reader | A relay | The fold, a standby or a target |
+|---|---|---|---|
+| `Frame`, `Status`, `Verdict`, a trunk's message | Skips it, unless it must be understood | Passes it on | |
+| `Problem`, `Refusal` | Takes it for a no. A refusal's tag says whether it is final. | Passes it on | |
+| `Request`, `Operation`, a peer's request | | Passes it on | Answers "unsupported", which names no version |
+| `Content`, `Setting` | Links and shows it as unknown. A setting goes to the settings' extensions, so its root still checks. | Passes it on | Refuses it. So a handoff to an older server fails before the freeze, and a standby must consent before the kind is first used. |
+| `Command` | | | None is proposed until every member has said that it can apply it, and a commit has switched it on. |
+
+What must be understood and is not gives "upgrade this program", and only once its signature has been checked. Otherwise a home could say that for the authority. It is never called a lie.
+
+The other choice was for each caller to name its level, and for servers to answer in it. That needs code for every old level in every later release, and one tail frame is signed for all its readers.
+
+## Entries of format 3
+
+A stream of format 4 takes members' entries of version 3, but for `Create`. Refusing them, as earlier formats did, would fail what waits in an outbox across the upgrade. So **a rule of format 4 goes by the stream's format**, or a member could escape it by signing version 3.
+
+## One converter
+
+| Option | Verdict |
+|---|---|
+| Upgrade only from a checkpoint with an empty log | No release writes a checkpoint when it stops, and the fixtures were killed. It would strand their last commits. |
+| A frozen copy of the old machine in the converter | 15,000 lines twice |
+| **The converter owns the old decoders, translates old commands, and replays them** | Chosen, on paper. A rule that changed only bookkeeping is dropped, and its state is derived after the replay. One that changed a commit or an acknowledged outcome cannot be dropped, and must be passed in by the converter alone. |
+
+Nobody has yet sorted the rules into those two kinds, and their number has grown meanwhile: each new fix that changes applying has added one.
