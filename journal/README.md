@@ -36,6 +36,7 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [Partitions, and faults in the middle of a step](decisions/partitions-in-the-checks.md)
 - [Knowing that a replacement has reached every group](decisions/whole-list-of-groups.md)
 - [The start rule and the lease](decisions/the-start-rule-and-the-lease.md)
+- [The last break: wire 6, data format 6 and stream format 4](decisions/the-last-break.md)
 
 ### Finding the authority
 
@@ -68,6 +69,9 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [A command that breaks an invariant holds only its group](decisions/a-failed-command.md)
 - [Telling the operator that upkeep keeps failing](decisions/failing-duties.md)
 - [A leap after a stop is on trial](decisions/a-leap-after-a-stop-is-on-trial.md)
+- [A leader is judged by real proposals](decisions/fitness-by-proposals.md)
+- [The log holds its own membership](decisions/membership-in-the-log.md)
+- [One function says whether a wait is over](decisions/what-is-due.md)
 
 ### Handoffs
 
@@ -100,6 +104,10 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [A cut is timed by its standby](decisions/a-cut-is-timed-by-its-standby.md)
 - [A standby may owe purges](decisions/a-standby-may-owe-purges.md)
 - [What a last disk lacks](decisions/what-a-last-disk-lacks.md)
+- [Two of three servers decide who may sign](decisions/two-of-three.md)
+- [Runs at a named witness](decisions/runs-at-a-named-witness.md)
+- [One fate for every copy](decisions/one-fate.md)
+- [New positions after an unclean stop](decisions/jumps.md)
 
 ### Homes and readers
 
@@ -130,6 +138,7 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [What an authority lets in](decisions/admission.md)
 - [More joins than a server can take](decisions/overload.md)
 - [A line before the handshake](decisions/a-line-before-the-handshake.md)
+- [A rush never collapses](decisions/a-rush-never-collapses.md)
 
 ### A join's speed
 
@@ -151,6 +160,7 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [Quotas](decisions/quotas.md)
 - [Reloading, growing and metrics](decisions/reloading-growing-and-metrics.md)
 - [An order names its place in a sequence](decisions/an-order-has-a-place.md)
+- [Authorities pull keys and homes](decisions/key-logs.md)
 
 ### Libraries and the page
 
@@ -165,6 +175,8 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [The page as a daily client](decisions/the-page.md)
 - [Trails: following a loss that changes the user's membership](decisions/trails.md)
 - [One record of a user's writes](decisions/one-record-of-writes.md)
+- [After a loss, tell](decisions/after-a-loss-tell.md)
+- [Python, Kotlin and Swift, by UniFFI](decisions/bindings.md)
 
 ### Testing
 
