@@ -31,6 +31,8 @@ test("the members that are listed are those of the stream on screen", async (con
   await sees(page, "#members li", "Tam");
   await cluster.owner("kick", "Three", "Tam");
   await sees(page, "#subtitle", "Circle of 2");
+  // The count comes with the tail, and the list by a request after it.
+  await page.locator("#members li", { hasText: "Tam" }).waitFor({ state: "detached" });
   assert.deepEqual(await listed(page), ["Olga", "Wren"]);
 });
 

@@ -28,7 +28,12 @@ pub async fn other_group(scene: &Scene) -> Group {
 
 /// Whether all of `entries` are committed. If not, the server is full.
 pub async fn are_taken(scene: &Scene, entries: Vec<Addressed>) -> bool {
-    let answer = scene.wire(None).call((&scene.first, 0), &scene.wire(None).submit(entries)).await;
+    are_taken_at(scene, 0, entries).await
+}
+
+async fn are_taken_at(scene: &Scene, replica: usize, entries: Vec<Addressed>) -> bool {
+    let wire = scene.wire(None);
+    let answer = wire.call((&scene.first, replica), &wire.submit(entries)).await;
     answer != Frame::Problem(Problem::Full) && {
         assert!(verdicts(&answer).iter().all(|it| matches!(it, Verdict::Committed(_))));
         true
@@ -159,7 +164,11 @@ fn a_moderators_link_to_circles_works_although_members_have_filled_theirs() {
         let link = scene.owner.invite(&streams, HOUR, None).await.unwrap();
         for _ in 0..2 {
             sleep(seconds(200)).await;
-            circles_until_full(&scene, &raider).await;
+            // Each replica draws its own edge, and the guest may call any.
+            let wire = scene.wire(None);
+            for replica in 0..3 {
+                while are_taken_at(&scene, replica, circles(&wire, &raider, 1)).await {}
+            }
         }
         let guest = scene.user().group;
         guest.join(&link, &View::default()).await.unwrap();
