@@ -224,3 +224,7 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [The manual, word for word](runs/the-manual-word-for-word.md)
 - [Seeds, upgrades and testers' scripts, for 0.5.0](runs/seeds-upgrades-and-cases-of-0.5.0.md)
 - [What says less than in 0.4.0](runs/what-says-less.md)
+- [Are the changed tests of 0.7.0 as strict?](runs/changed-tests-of-0.7.0.md)
+- [The new features, mixed with each other and with faults](runs/features-mixed-with-faults.md)
+- [A second reading of membership and leases](runs/a-second-reading-of-membership-and-leases.md)
+- [What is left of 0.7.0](runs/what-is-left-of-0.7.0.md)
