@@ -1,8 +1,7 @@
-# K1741: a renumbered config was taken just after a first start
+# K1741: a renumbered config is sometimes taken
 
-**Fixed.** `server replicas` refuses a config that gives a replica's address another number. It compared that with the committed membership, and a log's founding one has no addresses until its first leader records them.
-In that moment the slip was recorded as the plan. The cause was found by reading.
+**Open.** `server replicas` should refuse a config that gives a replica's address another number. `placing::a_change_that_is_a_slip_is_refused_…` failed in two runs of the whole suite in one process, and passed in two runs with a process for each test.
 
-The check now takes a missing address from those that the replica goes by.
+**A guess that did not mend it.** A log's founding membership has no addresses, so the check had nothing to compare. It now takes a missing address from those that the replica goes by, and the test still failed. The cause is not traced.
 
-**Test.** `placing::a_change_that_is_a_slip_is_refused_…` failed so once, and had passed before. It meets that moment only by chance.
+The test is unchanged, and is no expected failure.
