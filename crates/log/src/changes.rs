@@ -90,9 +90,10 @@ fn due(replica: &Replica, now: &Membership) -> Option<Membership> {
         false => (*number, seen(&state, now, (config.replica, *number), committed)),
     };
     // A log takes its first plan from the config, and so does one that is to grow from one replica.
+    // No order goes before it, or a founder that is to leave would have no address for newcomers to ask.
     let is_unplanned = now.revision == 0 || now.members.len() == 1 && config.members.len() > 1;
     let first = || Plan { revision: now.revision + 1, members: config.members.clone() };
-    let ordered = state.plan.clone().filter(|it| it.revision >= now.revision);
+    let ordered = state.plan.clone().filter(|it| now.revision > 0 && it.revision >= now.revision);
     let plan = ordered.or_else(|| is_unplanned.then(first));
     let seen = BTreeMap::from_iter(now.members.keys().map(see));
     steward::next(now, config.replica, plan.as_ref(), &seen)

@@ -50,8 +50,11 @@ impl Replica {
         let first = &self.shards[0].log;
         first.confirm().await.or(Err(ArrangeError::Unavailable))?;
         let recorded = first.committed_membership().plan();
+        if recorded.revision == 0 {
+            return Ok(["the present replicas have yet to be recorded".into()].into());
+        }
         if recorded.members != members {
-            check(&with_addresses(&recorded.members, &first.membership().members), &members)?;
+            check(&recorded.members, &members)?;
             let plan = Plan { revision: recorded.revision + 1, members: members.clone() };
             first.arrange(plan).await.or(Err(ArrangeError::Unavailable))?;
         }
@@ -108,15 +111,6 @@ impl Replica {
             }
         }
     }
-}
-
-/// A log begins with no addresses, and its first leader records them a little later.
-fn with_addresses(recorded: &Members, known: &Members) -> Members {
-    let mut members = recorded.clone();
-    for (number, member) in members.iter_mut().filter(|(_, it)| it.address.is_empty()) {
-        member.address = known.get(number).map(|it| it.address.clone()).unwrap_or_default();
-    }
-    members
 }
 
 fn check(before: &Members, after: &Members) -> Result<(), ArrangeError> {

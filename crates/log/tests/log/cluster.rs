@@ -153,13 +153,18 @@ impl Cluster {
     }
 
     pub async fn try_start(&self, replica: usize) -> Result<(), OpenError> {
+        self.start_with(self.config(replica)).await
+    }
+
+    pub async fn start_with(&self, config: Config) -> Result<(), OpenError> {
+        let replica = config.replica;
         self.kill(replica);
         let mut host = self.node(replica).start(Some(KEY));
         host.random = self.random.lock().clone().unwrap_or(host.random);
         let ledger = Ledger::open(&host);
         let window = ledger.window.clone();
         window.lock().checkpoint_every = *self.checkpoint_every.lock();
-        let process = Process { log: Log::open(host, self.config(replica), ledger).await?, window };
+        let process = Process { log: Log::open(host, config, ledger).await?, window };
         if *self.is_attended.lock() {
             [Doubt::New, Doubt::Loss].into_iter().for_each(|doubt| process.log.settle(doubt));
         }

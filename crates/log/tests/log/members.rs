@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use guildhall_log::planted::{self, Fault};
-use guildhall_log::{Doubt, Duty, Phase, Plan};
+use guildhall_log::{Config, Doubt, Duty, Phase, Plan};
 use guildhall_testhost::{Image, run};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -199,6 +199,26 @@ fn a_log_grows_from_one_to_five_and_moves_to_other_replicas_under_load() {
                 cluster.start(replica).await;
             }
             cluster.check().await;
+        });
+    }
+}
+
+#[test]
+fn a_plan_that_comes_before_the_first_leader_has_recorded_any_is_carried_out() {
+    for seed in 0..6 {
+        run(async {
+            let cluster = Cluster::new(seed, 3, 0);
+            cluster.start_all().await;
+            cluster.addresses.lock().push("r3".into());
+            let mut members = cluster.config(0).members;
+            members.remove(&1);
+            let plan = Plan { revision: 1, members: members.clone() };
+            while cluster.log(0).arrange(plan.clone()).await.is_err() {
+                sleep(ms(1)).await;
+            }
+            // As an operator writes it, the newcomer's config lacks the voter that it replaces.
+            cluster.start_with(Config { members, ..cluster.config(3) }).await.unwrap();
+            until_voters(&cluster, 0, &[0, 2, 3]).await;
         });
     }
 }
