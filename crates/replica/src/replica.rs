@@ -114,13 +114,16 @@ impl Replica {
     }
 
     /// Replaces those, and the card if the public addresses have changed. `config` has the same key.
-    pub fn set_policy(&self, config: Config) {
+    /// Returns whether there is a new card.
+    pub fn set_policy(&self, config: Config) -> bool {
         let card = &mut *self.card.lock();
-        if card.value.hint != config.hint() {
+        let has_moved = card.value.hint != config.hint();
+        if has_moved {
             let serial = (card.value.serial + 1).max(u64::from(self.shards[0].log.now()) * 1000);
             *card = sign_card(&config, serial);
         }
         *self.policy.write() = Arc::new(config);
+        has_moved
     }
 
     /// Tells each of the group's homes that has a trunk here which server `id` is about to hand to.

@@ -76,9 +76,8 @@ fn a_server_grows_to_five_and_moves_to_other_hosts_while_a_tail_stays_open() {
     [0, 2].into_iter().for_each(|replica| _ = ember.0.stop(replica, Signal::KILL).unwrap());
     ember.0.stop(1, Signal::TERM).unwrap();
     ada.ok("send Guild moved");
-    // A tail that has stayed on one connection knows only the addresses that it began with.
-    ember.start(&[1]);
     tail.until(|line| line["text"] == "moved");
+    ember.start(&[1]);
     assert_eq!(ada.column(&status, "groups"), [1, 1, 1]);
     assert_eq!(bob.messages("Guild"), ["five", "moved"]);
 }

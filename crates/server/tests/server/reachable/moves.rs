@@ -52,6 +52,30 @@ pub async fn retire(scene: &Scene) -> Site {
 }
 
 #[test]
+fn a_tail_that_stays_open_learns_the_addresses_that_its_server_takes_while_it_runs() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let member = scene.member().await;
+        let mut session = scene.join(&member).await;
+        let mut config = scene.first.config.clone();
+        config.addresses.push("later:0".into());
+        let follow = async { while session.next().await.is_ok() {} };
+        let reload = async {
+            sleep(seconds(1)).await;
+            for replica in scene.first.replicas() {
+                scene.first.server(replica).reload(Config { replica, ..config.clone() });
+            }
+            sleep(seconds(3)).await;
+        };
+        tokio::select! {
+            () = follow => panic!("the session has ended"),
+            () = reload => {}
+        }
+        assert_eq!(member.group.card().unwrap().hint, config.hint());
+    });
+}
+
+#[test]
 fn a_member_who_has_changed_their_home_finds_the_group_after_a_retirement() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
