@@ -76,6 +76,7 @@ const PARTS = [
   "standbys",
   "replays",
   "aftermaths",
+  "zones",
   ...OF_APPS,
 ];
 const TAKE_CUTS = ["faults", "losses", "rescues", "partitions", ...OF_APPS];
@@ -125,6 +126,7 @@ const PLANS: Record<string, (root: string, record: string) => Promise<void>> = {
   standbys: (root, record) => start("standbys.ts", { root, record }).ended,
   replays: (root, record) => start("replays.ts", { root, record }).ended,
   aftermaths: (root, record) => start("aftermaths.ts", { root, record, seed, seconds }).ended,
+  zones: (root, record) => start("zones.ts", { root, record, seed, seconds }).ended,
   upgrade: (root, record) => upgrade(root, recorder(record), new Dice(seed), older ?? ""),
 };
 for (const part of OF_APPS)

@@ -252,6 +252,8 @@ interface Kinds extends AppKinds, ReplayKinds, StandbyKinds, LossKinds, LargeKin
   calm: Span & { group: string };
   /** An order, and the command's exit code. */
   order: { group: string; server: string; code: number };
+  /** Its operator has given it other addresses. */
+  moved: { server: string };
   /** A `reader` lasts through reconnects and resumes. No slots means that it was told of its removal. */
   delivery: { user: string; reader: string; stream: string; end: number; slots: Slot[] };
   /** This reader was still following when the load had stopped and the servers were well. */

@@ -59,7 +59,10 @@ function lastOffered(stream: Stream | undefined, user: string, before: number): 
 }
 
 /** Whether the author's offer may have been live during the request. It must be no older than their stay in the group. */
-function mayHoldOffer(streams: Model["streams"], write: Fact<"write">): boolean {
+function mayHoldOffer(
+  streams: Model["streams"],
+  write: Pick<Fact<"write">, "user" | "stream" | "start" | "end">,
+): boolean {
   const circle = streams.get(write.stream);
   const group = streams.get(circle?.history.group ?? "");
   if (!circle || !group) return false;
@@ -75,10 +78,10 @@ function isNamedIn({ homes }: State, home: string | undefined): boolean {
 }
 
 /**
- * No home moves here. So its contacts come with an entry that names it, if they are news to the group-wide stream, or
- * once more when its card replaces a hint.
+ * A home's contacts come with an entry that names it, if they are news to the group-wide stream. They come once more
+ * when its card replaces a hint, or if it is one of those that have `moved` and they differ.
  */
-function areContactsDue(stream: Stream, position: number): boolean {
+function areContactsDue(stream: Stream, position: number, moved: readonly string[]): boolean {
   const [deed, ...earlier] = stream.history.slots
     .slice(0, position + 1)
     .map(({ entry }) => entry?.deed)
@@ -86,6 +89,7 @@ function areContactsDue(stream: Stream, position: number): boolean {
   if (deed?.kind !== "Home" || !isNamedIn(stream.at(position), deed.server)) return false;
   const last = earlier.find((it) => it?.kind === "Home" && it.server === deed.server);
   if (deed.hasCard === true && last?.hasCard === false) return true;
+  if (deed.hasCard && deed.contacts !== last?.contacts && moved.includes(deed.server ?? "")) return true;
   const isNews = deed.contacts !== last?.contacts || !isNamedIn(stream.at(position - 2), deed.server);
   return earlier[0]?.home === deed.server && isNews;
 }
@@ -300,7 +304,7 @@ const secret = {
           streams
             .get(circle)
             ?.during({ ...asked, start: 0 })
-            .some(wasIn),
+            .some(wasIn) || mayHoldOffer(streams, { ...asked, stream: circle }),
           { asked, circle },
         );
     }
@@ -338,7 +342,7 @@ const secret = {
     for (const read of only(facts, "refusedRead")) expect(read.refusal === "NoAccess", read);
   },
   circlesLeaveNoTrace({ facts, streams, firstSent }, expect) {
-    const named = only(facts, "standby");
+    const [named, moved] = [only(facts, "standby"), only(facts, "moved").map(({ server }) => server)];
     // The command line and the join call send these, and their salts are not noted.
     const unnoted = ["Create", "Invite", "Join"];
     for (const stream of streams.values()) {
@@ -348,7 +352,8 @@ const secret = {
         const sent = firstSent.get(entryName(entry));
         const isNamed = ({ group, server }: Fact<"standby">) =>
           entry.deed.kind === "Standby" && group === history.group && server === entry.deed.server;
-        const hasCause = unnoted.includes(entry.deed.kind) || areContactsDue(stream, position) || named.some(isNamed);
+        const hasCause =
+          unnoted.includes(entry.deed.kind) || areContactsDue(stream, position, moved) || named.some(isNamed);
         expect(sent ? sent.stream === history.stream : hasCause, { position, entry });
         // Nor may a circle be why a home's contacts are left out.
         const [{ home }, next] = [entry.deed, history.slots[position + 1]?.entry?.deed];
@@ -461,6 +466,10 @@ const NOT_UNDER_SIEGE = [
 
 const OF_APPS: RuleName[] = [...names(APP_RULES), "backupsHoldWhatWasSaved", "positionsAreUsedOnce", "noLiesOrCrashes"];
 
+const OF_A_SMALL_GROUP = names(saved, whole, OPENING_RULES, TAIL_RULES, LIGHT_RULES, secret, oneHistory).filter(
+  (it) => !OF_DISKS.includes(it),
+);
+
 /** By which each part of the check is judged. */
 export const RULES_OF: Record<string, RuleName[]> = {
   faults: names(saved, whole, OPENING_RULES, TAIL_RULES, LIGHT_RULES, LARGE_RULES, secret, oneHistory, EDGE_RULES),
@@ -478,9 +487,8 @@ export const RULES_OF: Record<string, RuleName[]> = {
   copies: names(saved, whole, OPENING_RULES, TAIL_RULES, LIGHT_RULES, secret, oneHistory, COPY_RULES).filter(
     (it) => !OF_DISKS.includes(it),
   ),
-  aftermaths: names(saved, whole, OPENING_RULES, TAIL_RULES, LIGHT_RULES, secret, oneHistory).filter(
-    (it) => !OF_DISKS.includes(it),
-  ),
+  aftermaths: OF_A_SMALL_GROUP,
+  zones: OF_A_SMALL_GROUP,
   rescues: [...names(LOSS_RULES), "noLiesOrCrashes"],
   losses: [...names(LOSS_RULES), "noLiesOrCrashes"],
   // Both sides give receipts, and a settlement brings back what was listed as lost.
