@@ -258,6 +258,7 @@ async function submitUnchecked(group: string, entry: Addressed): Promise<unknown
     home: null,
     proof: null,
     sealed: null,
+    extensions: [],
   };
   const [body, signal] = [versioned(Request, { kind: "Submit", value }), AbortSignal.timeout(20_000)];
   const call: Call = { server: parseHint(hint).server, address: addresses[0] ?? "", lane: "live", body, signal };

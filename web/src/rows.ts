@@ -112,6 +112,8 @@ function describe(
       ];
     case "BeginChannel":
       return ["This channel began"];
+    case "Later":
+      return [author, " did something that only a later release can show"];
     case "Upgrade":
       return ["The server moved this stream to a newer format"];
     case "Close":
@@ -207,6 +209,8 @@ function describeSetting(setting: Setting): Words {
       ];
     case "KeysOpen":
       return [` let ${setting.value ? "every member" : "only moderators"} set application keys`];
+    case "Later":
+      return [" changed a setting that only a later release can show"];
     case "Rule":
       return [describeRule(setting.value)];
     case "Key":

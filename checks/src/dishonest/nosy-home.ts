@@ -207,6 +207,7 @@ async function replays({ root, keep, den, dice, note }: Stage): Promise<void> {
         home: null,
         proof: null,
         sealed: null,
+        extensions: [],
       };
       if (entries.length > 0) answers.push(await spy.send(versioned(Request, { kind: "Submit", value })));
     }

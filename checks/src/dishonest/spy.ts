@@ -42,6 +42,7 @@ export function signAsk(
     expires,
     operation,
     certificate: null,
+    extensions: [],
   };
   return versioned(Request, { kind: "Ask", value: user.signed(hash.ask, ask) });
 }

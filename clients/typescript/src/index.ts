@@ -38,7 +38,7 @@ export type { Standby } from "./client/standby.js";
 export type { Store } from "./client/store.js";
 export { type Text, textOf } from "./client/texts.js";
 export { fromJson, type Stored, toJson } from "./json.js";
-export { type Failure, Lie } from "./lie.js";
+export { type Failure, Lie, Outdated } from "./lie.js";
 export type { Call, Lane, Server, Transport } from "./net/transport.js";
 export { WebTransport } from "./net/web.js";
 export { channelPolicy, isChannel } from "./rules/channels.js";

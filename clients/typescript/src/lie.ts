@@ -33,6 +33,16 @@ export class Lie extends Error {
   }
 }
 
+/** The group, or the server that was asked, uses something that this release would have to understand. */
+export class Outdated extends Error {
+  override readonly name = "Outdated";
+
+  /** Unless it `isCertain`, it is the unsigned word of a server that may not be the authority. */
+  constructor(readonly isCertain = true) {
+    super("the server has sent what only a later release can read; upgrade this program, or reload this page");
+  }
+}
+
 export function check(condition: unknown, failure: Failure): asserts condition {
   if (!condition) throw new Lie(failure);
 }

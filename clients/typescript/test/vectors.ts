@@ -1,6 +1,6 @@
 import { readFileSync } from "node:fs";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
-import { Lie } from "../src/lie.js";
+import { Lie, Outdated } from "../src/lie.js";
 import { LinkError } from "../src/rules/link.js";
 import { type Codec, decode } from "../src/wire/bcs.js";
 
@@ -40,6 +40,7 @@ export function failureOf(run: () => unknown): string | null {
 }
 
 export function nameOf(error: unknown): string {
+  if (error instanceof Outdated) return "Later";
   if (error instanceof Lie || error instanceof LinkError) return error.failure;
   throw error;
 }

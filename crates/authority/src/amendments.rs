@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use guildhall_machine::{Command, TenureId};
 use guildhall_protocol::{Amendment, Chain, Frame, Problem, Provision, Signed};
-use guildhall_replica::{Answer, COMMAND_BYTES, Floor, Load, bad_request};
+use guildhall_replica::{Answer, COMMAND_BYTES, Floor, Load, bad_request, check_supported};
 
 use crate::Authority;
 
@@ -32,6 +32,7 @@ impl Authority {
     /// Takes an amendment that names no standby, and answers with the chain.
     pub async fn amend(self: &Arc<Self>, amendment: Signed<Amendment>) -> Answer<Frame> {
         let (replica, group) = (&self.replica, amendment.value.group);
+        check_supported(!matches!(amendment.value.change, Provision::Later(_)))?;
         if let Provision::Standby(_) = amendment.value.change {
             return self.appoint(amendment, None).await;
         }

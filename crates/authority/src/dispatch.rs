@@ -9,7 +9,9 @@ use guildhall_protocol::{
     decode_weighed,
 };
 use guildhall_replica::peer::{Fragment, PeerFrame, PeerRequest, ReplicaRequest};
-use guildhall_replica::{Answer, Reply, Shard, after_word, backup, bad_request, one, upkeep};
+use guildhall_replica::{
+    Answer, Reply, Shard, after_word, backup, bad_request, check_supported, one, upkeep,
+};
 use guildhall_tail::NextHub;
 use guildhall_trunk::{Held, Passed};
 
@@ -293,6 +295,7 @@ impl LocalTenure {
         home: Option<PublicKey>,
         held: Option<Held>,
     ) -> Answer {
+        check_supported(ask.value.is_supported())?;
         let (local, turn) = (self.clone(), self.turn_to_answer(&ask, home).await?);
         let answer = match ask.value.operation {
             Operation::Open(_) => self.open(ask, home, held).await,

@@ -361,6 +361,7 @@ impl ConfirmedCut {
             request,
             heads,
             verdicts,
+            extensions: <_>::default(),
         })
     }
 

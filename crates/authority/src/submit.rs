@@ -6,7 +6,7 @@ use guildhall_protocol::{
     Addressed, Claim, Class, Content, Entry, Facts, Frame, Hash, PublicKey, Refusal, Role,
     StreamId, Submit, Tagged, Verdict,
 };
-use guildhall_replica::{Answer, Load, Retraction, one, parts_of_text};
+use guildhall_replica::{Answer, Load, Retraction, check_supported, one, parts_of_text};
 
 use crate::{ConfirmedCut, Cut, LocalTenure};
 
@@ -20,6 +20,7 @@ pub struct CheckedWrites(Vec<(Write, bool)>);
 impl LocalTenure {
     /// `home` is the one that passed it on.
     pub async fn submit(mut self, submit: Submit, home: Option<PublicKey>) -> Answer {
+        check_supported(submit.is_supported())?;
         (self.proof, self.relay) = (submit.proof.clone().map(Into::into), home);
         let turn = self.turn_to_check(&submit.entries, home).await?;
         let admission = &self.replica().admission;

@@ -100,6 +100,7 @@ fn sign(
         expires,
         operation,
         certificate,
+        extensions: <_>::default(),
     };
     let signed = client.key().sign(ask.clone());
     let request = match via {

@@ -279,6 +279,7 @@ impl Group {
         self.finder().counts.received_bytes += bytes.len() as u64;
         match decode_with_additions(bytes.get(4..).unwrap_or_default()).map_err(Lie::from)? {
             (Frame::Problem(problem), _) => Err(problem.into()),
+            (frame, _) if frame.is_later() => Err(Fault::LaterFrame),
             (frame, additions) => Ok((frame, Staples::among(additions))),
         }
     }

@@ -96,6 +96,8 @@ impl Connection {
         }
         // Whether a problem is more than one replica's shows when the tail is opened again.
         let failure = fault.map(Fault::failure);
+        // A home must not hold a session up with frames that it cannot read.
+        let failure = if fault == Some(&Fault::LaterFrame) { Some(Failure::Lied) } else { failure };
         let failure = failure.filter(|it| matches!(it, Failure::Lied | Failure::CutOff));
         self.ticket.tell(self.way, News::Failed(failure.unwrap_or(Failure::Unavailable)));
     }

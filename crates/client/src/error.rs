@@ -65,6 +65,11 @@ pub enum Error {
         if *version < WIRE_VERSION { "its operator must upgrade it" } else { "upgrade this program" }
     )]
     Incompatible { server: PublicKey, version: u8 },
+    /// The group, or the server that was asked, uses something that this release would have to understand.
+    #[error(
+        "server {server:.12} has sent what only a later release can read; upgrade this program"
+    )]
+    Outdated { server: PublicKey },
     /// The authority was restored from a backup, lost two disks or was shown a rival branch, and holds the
     /// group rather than fork it.
     #[error(
@@ -152,6 +157,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// The error for an answer of `server` that has failed a check.
+    pub(crate) fn of_check(server: PublicKey, lie: Lie) -> Self {
+        Incident { server, fault: lie.into() }.into()
+    }
+
     /// The most telling account of `tried`, which lists the servers that matter most first.
     pub(crate) fn summing_up(tried: Vec<Incident>) -> Self {
         let is_outage = tried.iter().any(|it| matches!(it.fault, Fault::Call(_) | Fault::Silent));
@@ -235,7 +245,7 @@ impl From<Refusal> for Error {
 /// The error for one entry's refusal.
 pub(crate) fn refused(entry: &Addressed, refusal: Refusal) -> Error {
     match refusal {
-        Refusal::DeadlinePassed | Refusal::Unsettled => {
+        _ if !refusal.is_final() && refusal != Refusal::NotMember => {
             Error::OutcomeUnknown { entries: vec![entry.clone()], cause: Box::new(refusal.into()) }
         }
         _ => refusal.into(),
@@ -269,6 +279,7 @@ fn after_refusal(refusal: Refusal) -> &'static str {
         Locked => "try again when a moderator has lifted that",
         Inherited => "try again when that time has passed",
         HandoffUnderWay => "try again when it has ended",
+        Later(_) => "upgrade this program to see it",
     }
 }
 
@@ -294,6 +305,8 @@ fn after_problem(problem: &Problem) -> &'static str {
     match problem {
         Problem::HandleTaken => "choose another handle, or give the one that you registered there",
         Problem::OlderCopy => "rescue the group there, or name this server to go on without it",
+        Problem::Unsupported => "its operator must upgrade it",
+        Problem::Later(_) => "upgrade this program to see it",
         _ => "ask its operator",
     }
 }
@@ -373,11 +386,23 @@ pub enum Fault {
     WrongHome,
     /// Its answer failed verification.
     #[error("it lied: {0}")]
-    Lied(#[from] Lie),
+    Lied(Lie),
+    /// It has brought something of a later release that must be understood, and that is signed.
+    #[error("the group needs a later release of this program")]
+    Outdated,
+    /// It has sent a frame of a later release that must be understood. That is only its own word.
+    #[error("it has sent a kind of frame that this program does not know")]
+    LaterFrame,
     /// It showed or signed one of two branches of the chain, or of two histories. The evidence
     /// names the signers, and nobody else has lied.
     #[error("it has a part in two histories of the group, which were both signed")]
     Forked(Box<Evidence>),
+}
+
+impl From<Lie> for Fault {
+    fn from(lie: Lie) -> Self {
+        if lie.is_later() { Self::Outdated } else { Self::Lied(lie) }
+    }
 }
 
 impl From<Problem> for Fault {
@@ -446,6 +471,7 @@ impl From<Incident> for Error {
         let server = incident.server;
         match incident.fault {
             Fault::Lied(lie) => Self::Lied { server, lie },
+            Fault::Outdated | Fault::LaterFrame => Self::Outdated { server },
             Fault::Forked(evidence) => Self::Forked(evidence),
             Fault::Incompatible(version) => Self::Incompatible { server, version },
             Fault::Problem(Problem::NotRegistered) => Self::NotRegistered { home: server },

@@ -194,17 +194,19 @@ impl<'a> Exchange<'a> {
         }
         // Once the chain is known, a hint's lie is not what stands in the way.
         let mut telling = if authority.is_some() { ways } else { tried.clone() };
-        // Nobody else can say for the authority that it is full or stopped, or what its operator allows.
+        // Nobody else can say for the authority that it is full or stopped, what its operator allows,
+        // or that this program is too old.
         telling.retain(|it| {
             Some(it.server) == authority
                 || !matches!(
                     it.fault,
-                    Fault::Problem(
-                        Problem::Full
-                            | Problem::Stopped
-                            | Problem::Blocked(_)
-                            | Problem::OverQuota(_)
-                    )
+                    Fault::LaterFrame
+                        | Fault::Problem(
+                            Problem::Full
+                                | Problem::Stopped
+                                | Problem::Blocked(_)
+                                | Problem::OverQuota(_)
+                        )
                 )
         });
         match Error::summing_up(telling) {

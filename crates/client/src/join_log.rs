@@ -41,6 +41,7 @@ impl dyn JoinLog {
         self.update_joins(group, join, |kept| match refusal {
             None | Some(Refusal::AlreadyMember) => kept.clear(),
             Some(Refusal::NotMember | Refusal::Unsettled) => {}
+            Some(later @ Refusal::Later(_)) if !later.is_final() => {}
             Some(_) => kept.retain(|old| old != join),
         });
     }

@@ -53,7 +53,7 @@ impl<T> Question for Query<T> {
     ) -> Result<T, Setback> {
         match frame {
             Frame::Verdicts(signed)
-                if !matches!(signed.value.verdicts[..], [Verdict::Refused(_)]) =>
+                if !matches!(signed.value.known_verdicts(), [Verdict::Refused(_)]) =>
             {
                 let answer = (self.read)(verifier, &ask, &signed)?;
                 group.finder().set_time(signed.value.time);

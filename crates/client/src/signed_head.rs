@@ -36,6 +36,7 @@ impl SignedHead {
 
 /// Who made `statement` and when, without what it said. Its signature no longer holds.
 pub(crate) fn abridged(statement: &Signed<Statement>) -> Arc<Signed<Statement>> {
-    let value = Statement { heads: Vec::new(), verdicts: Vec::new(), ..statement.value };
+    let (heads, verdicts, extensions) = Default::default();
+    let value = Statement { heads, verdicts, extensions, ..statement.value };
     Arc::new(Signed { value, signature: statement.signature })
 }

@@ -109,6 +109,7 @@ impl Tail {
                 }
             }
             match self.after.take().transpose()? {
+                Some(frame) if frame.is_later() => return Err(End::Fault(Fault::LaterFrame)),
                 Some(Frame::Chain(part)) => {
                     group.learn(&part, &self.connection.link).map_err(End::Fault)?;
                     return Ok(News::Chain);

@@ -142,6 +142,7 @@ pub fn content_json(content: &Content) -> (&'static str, Value) {
         Content::Rehome { user, residence, .. } => {
             ("rehome", json!({ "user": user, "home": residence.server() }))
         }
+        Content::Later(kind) => ("unknown", json!({ "tag": kind.tag })),
         Content::Upgrade => ("upgrade", json!({})),
         Content::Offer { user } => about("offer", user),
         Content::Accept => ("accept", json!({})),
@@ -164,6 +165,7 @@ fn setting_json(setting: &Setting) -> Value {
         Setting::Topic(topic) => ("topic", json!(topic)),
         Setting::History(policy) => ("history", json!(policy_name(*policy))),
         Setting::RetentionS(seconds) => ("retention_s", json!(seconds)),
+        Setting::Later(field) => ("unknown", json!(field.tag)),
         Setting::KeysOpen(open) => ("keys_open", json!(open)),
         Setting::Rule(Rule::ReadOnly(is_on)) => ("posting", json!(who(*is_on))),
         Setting::Rule(Rule::SlowS(seconds)) => ("slow_s", json!(seconds)),
@@ -276,6 +278,7 @@ impl Names {
             Content::Rehome { user, .. } => {
                 format!("noted that {} has changed their home", self.of(user))
             }
+            Content::Later(_) => "did something that only a later release can show".into(),
             Content::Upgrade => "moved the stream to a newer format".into(),
             Content::Home { home, .. } => {
                 format!("noted the addresses of the home {}", short(home))

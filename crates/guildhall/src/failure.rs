@@ -107,7 +107,7 @@ impl From<Error> for Failure {
             Error::Blocked { block, .. } if block.what == guildhall_protocol::Blocked::DeletedGroup => failure(Kind::Refused)
                 .next("ask its owner whether it goes on elsewhere; to give it up: guildhall group forget GROUP"),
             Error::OutcomeUnknown { cause, .. } => {
-                let can_be_read = !matches!(*cause, Error::Stopped { .. } | Error::Incompatible { .. });
+                let can_be_read = !matches!(*cause, Error::Stopped { .. } | Error::Incompatible { .. } | Error::Outdated { .. });
                 let cause = Self::from(*cause);
                 let text = format!("the write may or may not be saved: {}", cause.cause);
                 let unknown = Self { kind: Kind::OutcomeUnknown, cause: text, ..cause };

@@ -339,6 +339,7 @@ impl Home {
             | Operation::List { .. }
             | Operation::Offers { .. }
             | Operation::Own { .. }
+            | Operation::Later(_)
             | Operation::Seal { .. } => {
                 let page = pass(Class::History(user), None).await?.frame;
                 // Not `Busy`, which would keep the user from going direct.

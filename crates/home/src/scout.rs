@@ -30,7 +30,8 @@ impl Scout {
             let (server, address) = (place.hint.server.0, place.replicas[fellow].as_str().into());
             let (lane, route, body) = (Lane::Live, Route::Sibling, body.clone());
             let reply = serving.host.net.call(Call { server, address, lane, route, body });
-            let mut frames = Frames::new(reply.await.ok()?, FRAME_BYTES_MAX);
+            let mut frames = Frames::new(reply.await.ok()?, FRAME_BYTES_MAX)
+                .skipping(guildhall_protocol::Frame::is_skipped);
             Down::from_prefixed(&frames.next_prefixed().await.ok()??)
         };
         let fellows = (0..place.replicas.len()).filter(|fellow| *fellow != place.replica);

@@ -102,7 +102,7 @@ impl Handler for Authority {
 
 fn card(who: u8, address: &str, serial: u64) -> Signed<Card> {
     let hint = Hint { server: key(who).public(), addresses: vec![address.into()] };
-    key(who).sign(Card { hint, serial, name: String::new(), web: None })
+    key(who).sign(Card { hint, serial, name: String::new(), web: None, extensions: <_>::default() })
 }
 
 fn authority(serial: u64) -> Signed<Card> {

@@ -167,7 +167,8 @@ impl Way {
             net.call(call)
         };
         async move {
-            let mut frames = Frames::new(count(reply.await?), bytes_max);
+            let mut frames = Frames::new(count(reply.await?), bytes_max)
+                .skipping(guildhall_protocol::Frame::is_skipped);
             let first = frames.next_prefixed().await?;
             Ok((first.ok_or_else(empty_reply)?, frames))
         }

@@ -15,12 +15,19 @@ pub struct Frames {
     frame_bytes_max: usize,
     chunk: Bytes,
     partial: BytesMut,
+    is_skipped: fn(&[u8]) -> bool,
 }
 
 impl Frames {
     /// Reads `reply`, refusing any frame over `frame_bytes_max`.
     pub fn new(reply: Reply, frame_bytes_max: usize) -> Self {
-        Self { reply, frame_bytes_max, chunk: Bytes::new(), partial: BytesMut::new() }
+        let (chunk, partial) = Default::default();
+        Self { reply, frame_bytes_max, chunk, partial, is_skipped: |_| false }
+    }
+
+    /// Drops each frame for which, with its prefix, `is_skipped` holds.
+    pub fn skipping(self, is_skipped: fn(&[u8]) -> bool) -> Self {
+        Self { is_skipped, ..self }
     }
 
     /// The next frame without its prefix, or `None` at a clean end. Safe to cancel.
@@ -31,8 +38,10 @@ impl Frames {
     /// The next frame with its prefix, ready to be passed on. Safe to cancel.
     pub async fn next_prefixed(&mut self) -> Result<Option<Bytes>, NetError> {
         loop {
-            if let Some(frame) = self.take()? {
-                return Ok(Some(frame));
+            while let Some(frame) = self.take()? {
+                if !(self.is_skipped)(&frame) {
+                    return Ok(Some(frame));
+                }
             }
             match self.reply.next().await {
                 Some(chunk) => self.chunk = chunk?,

@@ -66,6 +66,7 @@ fn set(users: &mut impl Numbering, setting: &protocol::Setting, cover: Option<Co
         protocol::Setting::Key { name, value } => {
             Setting::Key { name: text(name), value: value.as_ref().map(text) }
         }
+        protocol::Setting::Later(_) => return Fact::Notice,
         protocol::Setting::Rule(rule) => match *rule {
             Rule::ReadOnly(is_on) => Setting::ReadOnly(is_on),
             Rule::SlowS(seconds) => Setting::SlowS(seconds),
@@ -194,7 +195,10 @@ fn content_fact(users: &mut impl Numbering, stream: StreamId, entry: Option<&Ent
         Content::Close(closing) => Fact::Close(users.number(&closing.user)),
         Content::Seal { .. } => Fact::Seal,
         &Content::Loss { tenure, first_lost, .. } => Fact::Loss { tenure, first_lost },
-        Content::HandoffAborted { .. } | Content::Home { .. } | Content::Standby(_) => Fact::Notice,
+        Content::HandoffAborted { .. }
+        | Content::Home { .. }
+        | Content::Standby(_)
+        | Content::Later(_) => Fact::Notice,
     }
 }
 

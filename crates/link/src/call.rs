@@ -342,7 +342,8 @@ impl<'a> Calling<'a> {
                 take_lead(&lead, replica, Lead::Answering);
             }
         });
-        let mut frames = Frames::new(reply.boxed(), self.frame_bytes_max);
+        let mut frames =
+            Frames::new(reply.boxed(), self.frame_bytes_max).skipping(Frame::is_skipped);
         let mut last = None::<Bytes>;
         while let Some(frame) = frames.next_prefixed().await? {
             if last.is_none() && lane == Lane::Live {

@@ -498,7 +498,7 @@ impl Sequencer<'_> {
         let is_newcomer = entry.admits().is_some();
         // Only a standing offer counts, or what a hidden circle does about a user would reach their home.
         let time = self.time;
-        let offer = |group: &Group| group.standing_offer(id, &change?.user, time).copied();
+        let offer = |group: &Group| group.standing_offer(id, &change?.user, time).cloned();
         let former_offer = offer(self.group);
         // The fold refuses to admit a member.
         let former_home = if is_newcomer { None } else { home_of_mover(self.group) };

@@ -31,6 +31,8 @@ pub enum Provision {
     Standby(Option<PublicKey>),
     /// Makes this key sign for the owner, until ownership passes.
     OwnerKey(PublicKey),
+    /// Of a later release. This is how a chain gains a field.
+    Later(crate::ShortExtension<64>),
 }
 
 impl Provision {
@@ -38,7 +40,7 @@ impl Provision {
     /// founded without the phrase.
     pub fn named(self) -> Option<PublicKey> {
         match self {
-            Self::StandingOrder(_) | Self::OwnerKey(_) => None,
+            Self::StandingOrder(_) | Self::OwnerKey(_) | Self::Later(_) => None,
             Self::Standby(server) => server,
         }
     }
@@ -50,6 +52,7 @@ impl Provisions {
             Provision::StandingOrder(is_given) => self.has_standing_order = is_given,
             Provision::Standby(server) => self.standby = server,
             Provision::OwnerKey(key) => self.owner_key = key,
+            Provision::Later(_) => {}
         }
     }
 }

@@ -3,21 +3,42 @@
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Cover, Entry, FORMAT_3, Signer};
+use crate::ending::{Growing, extended};
+use crate::{Cover, Entry, Extensions, FORMAT_3, Signer};
 
 /// Signed with the content, and encoded after it. Earlier formats have none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Annex {
     /// What the entry is signed for: the author's [turn](crate::State::turn) if the content
     /// [takes one](crate::Content::takes_turn), and else perhaps an [epoch](Entry::epoch) or a [tenure](Entry::first_tenure).
     pub turn: Option<u32>,
     /// One for each of the content's names and topics, absent where that is empty.
-    #[serde(deserialize_with = "crate::bounded::list::<2, _, _>")]
     pub covers: Vec<Option<Cover>>,
     /// See [`Signer`].
     #[serde(default)]
     pub signer: Signer,
+    /// What later releases add.
+    #[serde(default, skip_serializing_if = "Extensions::is_empty")]
+    pub extensions: Extensions,
 }
+
+#[derive(Deserialize)]
+#[serde(transparent)]
+struct Covers(#[serde(deserialize_with = "crate::bounded::list::<2, _, _>")] Vec<Option<Cover>>);
+
+impl Annex {
+    fn packed(&self) -> (Growing<u32>, &[Option<Cover>], &Signer) {
+        (Growing::of(self.turn, &self.extensions), &self.covers, &self.signer)
+    }
+
+    fn unpacked((turn, Covers(covers), signer): (Growing<u32>, Covers, Signer)) -> Self {
+        let (turn, extensions) = turn.parts();
+        Self { turn, covers, signer, extensions }
+    }
+}
+
+extended!(Annex);
 
 impl Serialize for Entry {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {

@@ -57,7 +57,7 @@ impl Record {
 
     pub(crate) fn previous(&self) -> Option<Hash> {
         match self {
-            Self::Genesis(_) => None,
+            Self::Genesis(_) | Self::Later(_) => None,
             Self::Handoff(handoff) => Some(handoff.succession.value.order.value.previous),
             Self::Owner { change, .. } => Some(change.value.previous),
             Self::Loss(loss) => Some(loss.value.previous),

@@ -3,10 +3,11 @@
 use serde::{Deserialize, Serialize};
 
 use crate::codec::tagged;
+use crate::ending::{Growing, extended};
 use crate::limits::{ADDRESS_BYTES_MAX, CHAIN_RECORDS_MAX, LABEL_BYTES_MAX};
 use crate::{
-    Amendment, Claim, GroupId, Hash, Hint, Loss, Provisions, PublicKey, STANDING_CHARTER_VERSION,
-    Salt, SecretKey, Signature, Signed, Tag, Tagged, Time, hash,
+    Amendment, Claim, Extension, Extensions, GroupId, Hash, Hint, Loss, Provisions, PublicKey,
+    STANDING_CHARTER_VERSION, Salt, SecretKey, Signature, Signed, Tag, Tagged, Time, hash,
 };
 
 /// The format of chain records. It is not the streams': a new kind of record is a new variant.
@@ -111,6 +112,9 @@ pub enum Record {
         /// The current tenure's signature.
         witness: Signature,
     },
+    /// Of a later release. It comes only after a [provision](crate::Provision::Later) that must be
+    /// understood, whose signatures any release can check.
+    Later(Extension),
 }
 
 impl Record {
@@ -122,6 +126,7 @@ impl Record {
 
 /// Where a server can be reached, signed by that server. A higher serial replaces a lower.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Card {
     /// The server's key and addresses.
     pub hint: Hint,
@@ -131,12 +136,26 @@ pub struct Card {
     pub name: String,
     /// A URL for browsers, which cannot pin a key.
     pub web: Option<String>,
+    /// What later releases add. A card is advice, so none need be understood.
+    #[serde(default, skip_serializing_if = "Extensions::is_empty")]
+    pub extensions: Extensions,
 }
 
 tagged!(Charter => Charter, Order => Order, Succession => Succession, OwnerChange => OwnerChange,
     Record => Record, Card => Card);
 
+extended!(Card);
+
 impl Card {
+    fn packed(&self) -> (&Hint, u64, &str, Growing<&String>) {
+        (&self.hint, self.serial, &self.name, Growing::of(self.web.as_ref(), &self.extensions))
+    }
+
+    fn unpacked((hint, serial, name, end): (Hint, u64, String, Growing<String>)) -> Self {
+        let (web, extensions) = end.parts();
+        Self { hint, serial, name, web, extensions }
+    }
+
     pub(crate) fn within_limits(&self) -> bool {
         let Self { hint, name, web, .. } = self;
         hint.within_limits()
@@ -206,6 +225,9 @@ pub enum ChainError {
     /// A record is in a later format.
     #[error("a record has format version {0}")]
     Version(u8),
+    /// The owner and the authority have signed a provision that this release would have to understand.
+    #[error("the chain needs a later release")]
+    Later,
 }
 
 /// A verified chain.
@@ -269,6 +291,10 @@ impl Chain {
                 return Err(ChainError::Link(self.records.len() as u32));
             }
             self.link(record, &mut claims)?;
+            if record.later_provision().is_some_and(|it| it.is_critical()) {
+                let is_signed = Claim::all_hold(&claims);
+                return Err(if is_signed { ChainError::Later } else { ChainError::Signature });
+            }
         }
         if self.records.is_empty() {
             return Err(ChainError::Genesis);

@@ -30,6 +30,9 @@ pub enum DecodeError {
     /// The request is in another wire version.
     #[error("{0}")]
     Wire(crate::Mismatch),
+    /// The request is of a kind that a later release has added, or has an addition that must be understood.
+    #[error("the request is of a later release")]
+    Unsupported,
 }
 
 /// The canonical encoding of `value`.
@@ -61,6 +64,13 @@ pub(crate) fn decode_prefix<'a, T: Deserialize<'a>>(
     let value = T::deserialize(&mut decoder);
     *room = decoder.room;
     Ok((value.map_err(|error| DecodeError::Malformed(error.to_string()))?, decoder.rest))
+}
+
+/// Whether `bytes` begin with a variant that the enum `T` does not have.
+pub(crate) fn is_later_kind<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> bool {
+    let mut decoder = Decoder::new(&bytes[..bytes.len().min(1)]);
+    T::deserialize(&mut decoder).is_err()
+        && bytes.first().zip(decoder.kinds).is_some_and(|(kind, kinds)| usize::from(*kind) >= kinds)
 }
 
 /// The first byte of every hashed input, which keeps different kinds of input apart.

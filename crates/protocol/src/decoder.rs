@@ -35,12 +35,14 @@ pub(crate) struct Decoder<'de> {
     depth: usize,
     /// The memory that items of lists and maps may still take. One byte can stand for hundreds.
     pub room: usize,
+    /// How many variants the value has, if it is an enum.
+    pub kinds: Option<usize>,
 }
 
 impl<'de> Decoder<'de> {
     #[inline]
     pub fn new(bytes: &'de [u8]) -> Self {
-        Self { rest: bytes, depth: 0, room: usize::MAX }
+        Self { rest: bytes, depth: 0, room: usize::MAX, kinds: None }
     }
 
     #[inline]
@@ -237,9 +239,12 @@ impl<'de> de::Deserializer<'de> for &mut Decoder<'de> {
     fn deserialize_enum<V: Visitor<'de>>(
         self,
         name: &'static str,
-        _: &'static [&'static str],
+        variants: &'static [&'static str],
         visitor: V,
     ) -> Result<V::Value> {
+        if self.depth == 0 {
+            self.kinds = Some(variants.len());
+        }
         self.nested(name, |decoder| visitor.visit_enum(decoder))
     }
 

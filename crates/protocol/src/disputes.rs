@@ -14,6 +14,7 @@ impl Record {
             Self::Owner { change, .. } => change.value.digest(),
             Self::Loss(loss) => loss.value.order.as_ref()?.value.digest(),
             Self::Amendment { amendment, .. } => amendment.value.digest(),
+            Self::Later(_) => return None,
         })
     }
 
@@ -21,7 +22,7 @@ impl Record {
     pub(crate) fn owner_keys(&self) -> Vec<PublicKey> {
         match self {
             Self::Genesis(genesis) => vec![genesis.charter.value.owner],
-            Self::Handoff(_) => Vec::new(),
+            Self::Handoff(_) | Self::Later(_) => Vec::new(),
             Self::Owner { change, .. } => vec![change.value.owner],
             Self::Loss(_) => match self.settlement() {
                 Some(settlement) => settlement.owner_keys.clone(),

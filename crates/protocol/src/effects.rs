@@ -57,6 +57,7 @@ impl State {
             demoted: None,
             naming: entry.author_naming(position),
             keys,
+            extensions: <_>::default(),
         };
         let origin = |is_offer| {
             (entry.version > FORMAT_1).then_some(Origin { maker: entry.author, position, is_offer })
@@ -82,7 +83,7 @@ impl State {
                 return Some((entry.author, member(Role::Owner, profile)));
             }
             Content::Join { invite, profile, .. } => {
-                match self.invites.get(invite).copied() {
+                match self.invites.get(invite).cloned() {
                     Some(Invite { uses: Some(..=1), .. }) => self.invites.remove(invite),
                     Some(row @ Invite { uses: Some(uses), .. }) => {
                         self.invites.insert(*invite, Invite { uses: Some(uses - 1), ..row });
@@ -103,12 +104,29 @@ impl State {
                 self.roster.update(&entry.author, |member| member.take_on(entry, position));
             }
             &Content::Invite { key, terms: InviteTerms { expires, uses } } => {
-                self.invites.insert(key, Invite { expires, uses, origin: origin(false), gate });
+                self.invites.insert(
+                    key,
+                    Invite {
+                        expires,
+                        uses,
+                        origin: origin(false),
+                        gate,
+                        extensions: <_>::default(),
+                    },
+                );
             }
             Content::Offer { user } => {
                 let expires = time.saturating_add(OFFER_S);
-                self.invites
-                    .insert(*user, Invite { expires, uses: Some(1), origin: origin(true), gate });
+                self.invites.insert(
+                    *user,
+                    Invite {
+                        expires,
+                        uses: Some(1),
+                        origin: origin(true),
+                        gate,
+                        extensions: <_>::default(),
+                    },
+                );
             }
             Content::Upgrade if entry.version == FORMAT_2 => {
                 self.invites = std::mem::take(&mut self.makers).upgraded(&self.invites, time);

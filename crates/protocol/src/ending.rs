@@ -8,6 +8,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::extensions::{Extensions, Present};
+
 /// The last field of format 1, `T?`, and what format 2 adds after it.
 #[derive(Serialize, Deserialize)]
 #[allow(missing_docs)]
@@ -34,6 +36,20 @@ impl<T, Added> Ending<T, Added> {
             Self::Present(last) => (Some(last), None),
             Self::Extended(last, added) => (last, Some(added)),
         }
+    }
+}
+
+/// An option that is followed by a structure's [`Extensions`], if it has any.
+pub(crate) type Growing<T> = Ending<T, Present>;
+
+impl<T> Growing<T> {
+    pub(crate) fn of(last: Option<T>, extensions: &Extensions) -> Self {
+        Self::new(last, extensions.present())
+    }
+
+    pub(crate) fn parts(self) -> (Option<T>, Extensions) {
+        let (last, added) = self.split();
+        (last, added.map_or(Extensions::NONE, |it| it.0))
     }
 }
 

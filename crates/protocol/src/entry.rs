@@ -110,6 +110,8 @@ pub enum Content {
     /// By the authority: the `recovery` key of `user` has given them another home, or none. Group-wide
     /// stream only.
     Rehome { user: PublicKey, recovery: PublicKey, residence: Box<crate::Residence> },
+    /// Of a later release. A reader links it, and the fold refuses it.
+    Later(crate::Extension),
 }
 
 /// The part of an entry's kind that its commit id shows even after a purge.

@@ -48,7 +48,7 @@ impl Tagged for Statement {
             ([] | [_], _) => return self.flat_digest(),
             (heads, verdicts) => (levels(heads).last().expect("it has leaves")[0], verdicts),
         };
-        hash(Tag::Heads, &(self.group, self.tenure, self.time, self.request, root, verdicts))
+        hash(Tag::Heads, &(self.heading(), root, verdicts))
     }
 }
 
@@ -80,7 +80,8 @@ impl Signed<Statement> {
             let siblings = levels.iter().enumerate().map(sibling).collect();
             let path = Verdict::Among(HeadPath { index: index as u32, siblings });
             let (heads, verdicts) = (vec![*head], [&verdicts[..], &[path]].concat());
-            Some(Self { value: Statement { heads, verdicts, ..self.value }, signature })
+            let extensions = self.value.extensions.clone();
+            Some(Self { value: Statement { heads, verdicts, extensions, ..self.value }, signature })
         }
     }
 }

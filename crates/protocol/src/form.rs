@@ -31,6 +31,7 @@ impl Content {
             }
             Self::Channel(_) | Self::BeginChannel(_) => crate::FORMAT_4..=FORMAT_VERSION,
             Self::Rehome { .. } => crate::FORMAT_4..=FORMAT_VERSION,
+            Self::Later(_) | Self::Set(Setting::Later(_)) => crate::FORMAT_4..=FORMAT_VERSION,
             Self::Add { .. } => FORMAT_1..=FORMAT_1,
             _ => FORMAT_1..=FORMAT_VERSION,
         }
@@ -69,6 +70,14 @@ impl Content {
 impl Entry {
     /// The checks that come before any look at a stream, so that they reveal nothing about it.
     pub fn check_form(&self, time: Time) -> Result<(), Refusal> {
+        require(!self.is_later(), Refusal::Misplaced)?;
+        self.check_known_form(time)
+    }
+
+    /// Those that hold for the entries of later releases too.
+    pub(crate) fn check_known_form(&self, time: Time) -> Result<(), Refusal> {
+        let may_grow = self.version >= crate::FORMAT_4 || self.annex.extensions.is_empty();
+        require(may_grow, Refusal::Misplaced)?;
         require(self.content.formats().contains(&self.version), Refusal::Misplaced)?;
         let takes_turn = self.version >= FORMAT_3 && self.content.takes_turn();
         require(self.annex.turn.is_some() || !takes_turn, Refusal::Misplaced)?;

@@ -6,14 +6,15 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{encode_into, tagged};
+use crate::ending::{Growing, extended};
 use crate::limits::{
     ENTRIES_MAX, LINK_HOMES_MAX, OFFERS_MAX, RIVALS_MAX, SNAPSHOT_STREAMS_MAX, TAIL_STEPS_MAX,
     WITNESSED_RUNS_MAX,
 };
 use crate::{
-    ChainPart, CommitId, Entry, GroupId, Hash, Header, Hint, Invite, MapProof, Member, Nonce,
-    Opening, Parcel, Positions, PublicKey, Refusal, Roots, Settings, Signed, Skips, Slot, Slots,
-    StreamId, Tag, Tick, Time, Vouch, bounded, hash,
+    ChainPart, CommitId, Entry, Extension, Extensions, GroupId, Hash, Header, Hint, Invite,
+    MapProof, Member, Nonce, Opening, Parcel, Positions, PublicKey, Refusal, Roots, Settings,
+    ShortExtension, Signed, Skips, Slot, Slots, StreamId, Tag, Tick, Time, Vouch, bounded, hash,
 };
 
 const CHAIN_TAG: u8 = 0;
@@ -21,6 +22,8 @@ const VERDICTS_TAG: u8 = 1;
 const SNAPSHOT_TAG: u8 = 2;
 const PROBLEM_TAG: u8 = 7;
 const STATUS_TAG: u8 = 8;
+const LATER_TAG: u8 = 17;
+const LATER_STATUS_TAG: u8 = 7;
 
 /// One piece of a response.
 #[allow(missing_docs)]
@@ -91,6 +94,8 @@ pub enum Frame {
     },
     /// The answer to a [`crate::Request::Deposit`] that has markers.
     Markers(crate::SealedMarkers),
+    /// Of a later release. See [`Frame::is_skipped`].
+    Later(Extension),
 }
 
 impl Frame {
@@ -119,9 +124,19 @@ impl Frame {
         prefixed.get(4) == Some(&VERDICTS_TAG)
     }
 
-    /// Whether a frame with its prefix is a [`Frame::Status`], without decoding it.
+    /// Whether a frame with its prefix is a [`Frame::Status`] of a known kind, without decoding it.
     pub fn is_status(prefixed: &[u8]) -> bool {
-        prefixed.get(4) == Some(&STATUS_TAG)
+        prefixed.get(4) == Some(&STATUS_TAG) && prefixed.get(5) != Some(&LATER_STATUS_TAG)
+    }
+
+    /// Whether a frame with its prefix is of a later release, and need not be understood. Whoever reads
+    /// a reply drops these, on a trunk and between servers too.
+    pub fn is_skipped(prefixed: &[u8]) -> bool {
+        matches!(
+            prefixed.get(4..),
+            Some([LATER_TAG, tag, ..] | [STATUS_TAG, LATER_STATUS_TAG, tag, ..])
+                if !crate::extensions::is_critical(*tag)
+        )
     }
 
     /// The status in a frame with its prefix, if it is one. No other kind of frame is decoded.
@@ -151,9 +166,9 @@ impl Frame {
     /// The unverified heads of a frame with its prefix, if it is a [`Frame::Snapshot`] of no
     /// more streams than one may have. A relay needs no more of it, so the rest is not decoded.
     pub fn snapshot_heads(prefixed: &[u8]) -> Option<Vec<Head>> {
-        type Start = (GroupId, u32, Time, Option<Hash>, Vec<Head>);
+        type Start = (GroupId, u32, Time, Growing<Hash>, Vec<Head>);
         let rest = prefixed.get(4..)?.strip_prefix(&[SNAPSHOT_TAG])?;
-        let heads = Start::deserialize(&mut bcs::Deserializer::new(rest, 4)).ok()?.4;
+        let heads = Start::deserialize(&mut bcs::Deserializer::new(rest, 8)).ok()?.4;
         (heads.len() <= crate::limits::SNAPSHOT_STREAMS_MAX).then_some(heads)
     }
 
@@ -187,12 +202,17 @@ pub enum Status {
     Overloaded(crate::Overload),
     /// The home's link is full. It goes on, but a user who can is to go direct, as after `CutOff`.
     Congested,
+    /// Of a later release. See [`Frame::is_skipped`].
+    Later(ShortExtension<64>),
 }
 
 impl Status {
     /// Whether it says that the home cannot reach the authority.
     pub fn is_down(self) -> bool {
-        !matches!(self, Self::Waiting | Self::Idle | Self::Overloaded(_) | Self::Congested)
+        !matches!(
+            self,
+            Self::Waiting | Self::Idle | Self::Overloaded(_) | Self::Congested | Self::Later(_)
+        )
     }
 }
 
@@ -253,6 +273,12 @@ pub enum Problem {
     /// The answer needs a block that none of the authority's replicas has.
     #[error("its disks have lost a part of the history that this needs")]
     HistoryLost,
+    /// The request is of a kind that only later releases know, or has a part that they must understand.
+    #[error("the server's release does not have this")]
+    Unsupported,
+    /// Of a later release. It is a no.
+    #[error("a reason that this program does not know")]
+    Later(Extension),
 }
 
 /// A stream's commit at one position.
@@ -266,6 +292,7 @@ pub struct Head {
 
 /// The one thing that a tenure key signs for readers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Statement {
     /// The group.
     pub group: GroupId,
@@ -276,20 +303,47 @@ pub struct Statement {
     /// The digest of the request answered, which covers its sender and nonce. `None` in a tail.
     pub request: Option<Hash>,
     /// The heads of one cut, the group-wide stream first.
-    #[serde(deserialize_with = "bounded::list::<SNAPSHOT_STREAMS_MAX, _, _>")]
     pub heads: Vec<Head>,
     /// What became of each entry of the request, or of the request itself. Then, if the answer
     /// has pages, a [`Verdict::Pages`].
-    #[serde(deserialize_with = "bounded::list::<{ ENTRIES_MAX + 2 }, _, _>")]
     pub verdicts: Vec<Verdict>,
+    /// What later releases add. A tail's has none, since homes rebuild it.
+    #[serde(default, skip_serializing_if = "Extensions::is_empty")]
+    pub extensions: Extensions,
 }
+
+#[derive(Deserialize)]
+struct PackedStatement(
+    (GroupId, u32, Time, Growing<Hash>),
+    #[serde(deserialize_with = "bounded::list::<SNAPSHOT_STREAMS_MAX, _, _>")] Vec<Head>,
+    #[serde(deserialize_with = "bounded::list::<{ ENTRIES_MAX + 2 }, _, _>")] Vec<Verdict>,
+);
+
+extended!(Statement);
 
 tagged!(Attestation => Attestation);
 
 impl Statement {
+    /// What is encoded before its heads.
+    pub(crate) fn heading(&self) -> (GroupId, u32, Time, Growing<Hash>) {
+        (self.group, self.tenure, self.time, Growing::of(self.request, &self.extensions))
+    }
+
+    fn packed(&self) -> impl Serialize {
+        (self.heading(), &self.heads, &self.verdicts)
+    }
+
+    fn unpacked(
+        PackedStatement((group, tenure, time, end), heads, verdicts): PackedStatement,
+    ) -> Self {
+        let (request, extensions) = end.parts();
+        Self { group, tenure, time, request, heads, verdicts, extensions }
+    }
+
     /// What a tenure signs for a tail frame that ends at `head`, whose commit has that `time`.
     pub fn of_tail(group: GroupId, tenure: u32, time: Time, head: Head) -> Self {
-        Self { group, tenure, time, request: None, heads: vec![head], verdicts: Vec::new() }
+        let (verdicts, extensions) = Default::default();
+        Self { group, tenure, time, request: None, heads: vec![head], verdicts, extensions }
     }
 
     /// Whether it says that a join took effect.
@@ -357,6 +411,8 @@ pub enum Verdict {
     Current,
     /// In no answer. See [`crate::Overload`].
     Overloaded,
+    /// Of a later release. One that may be passed over goes before all others.
+    Later(Extension),
 }
 
 /// A place in a circle, which the member can accept or decline.

@@ -33,6 +33,7 @@ mod index;
 mod invite;
 mod keyring;
 mod keys;
+mod later;
 mod ledger;
 pub mod limits;
 mod loss;
@@ -97,7 +98,7 @@ pub use ending::Ending;
 pub use entry::{Addressed, Class, Content, Entry, EntryHashes, Positions, Salt};
 pub use evidence::{Evidence, EvidenceError, Finding, Precedents};
 pub use excerpt::HeadPath;
-pub use extensions::{Extension, Extensions};
+pub use extensions::{Extension, Extensions, ShortExtension};
 pub use fold::Facts;
 pub use frame::{
     Attestation, BelowFloor, ClockFault, Frame, HandoffOutcome, Head, HeadProof, Inclusion,

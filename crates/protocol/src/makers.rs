@@ -49,7 +49,7 @@ impl Makers {
     pub(crate) fn upgraded(&self, invites: &MerkleMap<Invite>, time: Time) -> MerkleMap<Invite> {
         let upgrade = |(key, invite): (&PublicKey, &Invite)| {
             let (origin, is_backed) = self.origin(key)?;
-            let invite = Invite { origin: Some(origin), ..*invite };
+            let invite = Invite { origin: Some(origin), ..invite.clone() };
             (is_backed && time <= invite.expires).then_some((*key, invite))
         };
         invites.iter().filter_map(upgrade).collect()

@@ -2,7 +2,8 @@
 //! request or frame.
 //!
 //! An addition is a number and some bytes. A later release may send them within one wire version,
-//! and a reader ignores those that it does not know. They lie outside the value, so no signature or
+//! and a reader ignores those that it does not know, but for a request's that are
+//! [critical](crate::Extension::is_critical). They lie outside the value, so no signature or
 //! hash covers them, and a relay may drop them.
 
 use std::fmt;
@@ -10,12 +11,13 @@ use std::fmt;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::codec::decode_prefix;
+use crate::codec::{decode_prefix, is_later_kind};
+use crate::extensions::is_critical;
 use crate::limits::PROOF_TOKENS_MAX;
 use crate::{DecodeError, Member, Problem, Token, encode};
 
-/// The version of requests and frames, among clients, servers and replicas. A release speaks one.
-/// It rises with any change that an addition cannot carry, a new format of entries included.
+/// The version of requests and frames, among clients, servers and replicas. Later releases keep it,
+/// and grow by additions, [extensions](crate::Extensions) and new kinds of request.
 pub const WIRE_VERSION: u8 = 6;
 
 /// The lists of a request may take this many times its size in memory, and this much more, which
@@ -87,7 +89,13 @@ pub(crate) fn decode_request<'a, T: Deserialize<'a>>(
     let (&version, message) =
         bytes.split_first().ok_or_else(|| DecodeError::Malformed("no bytes".into()))?;
     Mismatch::check(version).map_err(DecodeError::Wire)?;
-    let (request, memory, additions) = decode_within(message, REQUEST_GROWTH_MAX)?;
+    let (request, memory, additions) = match decode_within(message, REQUEST_GROWTH_MAX) {
+        Err(_) if is_later_kind::<T>(message) => return Err(DecodeError::Unsupported),
+        decoded => decoded?,
+    };
+    if additions.iter().any(|(number, _)| is_critical(number)) {
+        return Err(DecodeError::Unsupported);
+    }
     Ok((request, memory.max(bytes.len()), additions))
 }
 
@@ -116,14 +124,18 @@ impl<'a> Additions<'a> {
     }
 
     /// The addition `number`, if it is there and is a `T`.
-    pub(crate) fn get<T: Deserialize<'a>>(mut self, number: u8) -> Option<T> {
-        loop {
-            let ((found, added), after) = decode_prefix::<(u8, &[u8])>(self.0, &mut 0).ok()?;
-            if found == number {
-                return decode_within(added, REQUEST_GROWTH_MAX).ok().map(|(value, ..)| value);
-            }
-            self.0 = after;
-        }
+    pub(crate) fn get<T: Deserialize<'a>>(self, number: u8) -> Option<T> {
+        let (_, added) = self.iter().find(|it| it.0 == number)?;
+        decode_within(added, REQUEST_GROWTH_MAX).ok().map(|(value, ..)| value)
+    }
+
+    fn iter(mut self) -> impl Iterator<Item = (u8, &'a [u8])> {
+        std::iter::from_fn(move || {
+            self.0.first()?;
+            let addition;
+            (addition, self.0) = decode_prefix(self.0, &mut 0).ok()?;
+            Some(addition)
+        })
     }
 
     /// A frame with its prefix that had none, with these.

@@ -33,5 +33,5 @@ impl Overload {
 
 fn statement(group: GroupId, tenure: u32, time: Time) -> Statement {
     let (heads, verdicts) = (Vec::new(), vec![Verdict::Overloaded]);
-    Statement { group, tenure, time, request: None, heads, verdicts }
+    Statement { group, tenure, time, request: None, heads, verdicts, extensions: <_>::default() }
 }

@@ -56,8 +56,17 @@ impl Indexed for Head {
 
 impl Indexed for Member {
     fn renumber(&mut self, numbering: &Numbering) {
-        let Self { joined, floor, demoted, naming, role: _, joined_at: _, profile: _, keys: _ } =
-            self;
+        let Self {
+            joined,
+            floor,
+            demoted,
+            naming,
+            role: _,
+            joined_at: _,
+            profile: _,
+            keys: _,
+            extensions: _,
+        } = self;
         let named = naming.iter_mut().map(|it| &mut it.position);
         [joined, floor]
             .into_iter()

@@ -109,11 +109,18 @@ pub enum Refusal {
     /// See [`crate::Rules::locked`].
     #[error("the group is locked down, so only its moderators can post, invite or add anything")]
     Locked,
+    /// Of a later release. It is final unless its tag is critical.
+    #[error("a reason that this program does not know")]
+    Later(crate::ShortExtension<8>),
 }
 
 impl Refusal {
     /// Whether no copy of the entry has been or will ever be committed, by any tenure.
     pub fn is_final(self) -> bool {
-        !matches!(self, Self::DeadlinePassed | Self::NotMember | Self::Unsettled)
+        match self {
+            Self::DeadlinePassed | Self::NotMember | Self::Unsettled => false,
+            Self::Later(it) => !it.is_critical(),
+            _ => true,
+        }
     }
 }

@@ -10,9 +10,9 @@ use crate::limits::*;
 use crate::message::decode_request;
 use crate::{
     Addressed, Attestation, Certificate, ChainPart, Charter, Content, DecodeError, Delivery,
-    Endorsement, Entry, GroupId, Hash, Head, Hint, LossOrder, Mandate, Order, PublicKey, Refusal,
-    SealedSignatures, SecretKey, Signed, Statement, StreamId, Tag, Tick, Time, Wanted, Window,
-    encode_versioned, hash,
+    Endorsement, Entry, Extension, Extensions, GroupId, Hash, Head, Hint, LossOrder, Mandate,
+    Order, PublicKey, Refusal, SealedSignatures, SecretKey, Signed, Statement, StreamId, Tag, Tick,
+    Time, Wanted, Window, encode_versioned, hash,
 };
 
 /// Random bytes that tie an answer to one request.
@@ -22,7 +22,7 @@ pub type Nonce = [u8; 16];
 /// these, which a home gets and never passes on, show the home that the caller is the user.
 pub type Secret = [u8; 16];
 
-/// The body of a call.
+/// The body of a call. Later releases add variants at the end: see [`DecodeError::Unsupported`].
 #[allow(missing_docs)]
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
@@ -175,6 +175,8 @@ pub struct Submit {
     pub proof: Option<Box<crate::HomeProof>>,
     /// See [`Submit::sealed`].
     pub sealed: Option<Box<SealedSignatures>>,
+    /// What later releases add.
+    pub extensions: Extensions,
 }
 
 /// A request that is good for one tenure, one route and a short time.
@@ -199,6 +201,8 @@ pub struct Ask {
     pub operation: Operation,
     /// That of the key which signs. The first key needs none. If it is news, it is committed first.
     pub certificate: Option<Box<Certificate>>,
+    /// What later releases add.
+    pub extensions: Extensions,
 }
 
 tagged!(Lookup => Lookup, Registration => Registration, Submit => Submit, Ask => Ask);
@@ -235,6 +239,8 @@ pub enum Operation {
     Members { want: Want, users: Vec<PublicKey> },
     /// A spot check: as [`Self::Heads`] with those of `channels`, unless they have [this hash](Self::check).
     Check { held: Hash, channels: Vec<StreamId> },
+    /// Of a later release. A home passes it on, and an authority answers [`crate::Problem::Unsupported`].
+    Later(Extension),
 }
 
 impl Operation {

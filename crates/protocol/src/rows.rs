@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::ending::{Ending, extended};
-use crate::{Keys, Naming, PublicKey, Time};
+use crate::extensions::Present;
+use crate::{Extensions, Keys, Naming, PublicKey, Time};
 
 /// A member's rank in one stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -48,9 +49,12 @@ pub struct Member {
     /// See [`Keys`].
     #[serde(default)]
     pub keys: Keys,
+    /// What later releases add.
+    #[serde(default, skip_serializing_if = "Extensions::is_empty")]
+    pub extensions: Extensions,
 }
 
-/// An [`Ending`] of the home and the demotion, with two more cases for format 3.
+/// An [`Ending`] of the home and the demotion, with two more cases for format 3 and one for format 4.
 #[derive(Serialize, Deserialize)]
 enum RowEnding {
     Homeless,
@@ -58,6 +62,13 @@ enum RowEnding {
     Demoted(Option<PublicKey>, u64),
     Named(Option<PublicKey>, Option<u64>, Naming),
     Keyed(Option<PublicKey>, Option<u64>, Option<Naming>, crate::RecoveryId, u32),
+    Extended(
+        Option<PublicKey>,
+        Option<u64>,
+        Option<Naming>,
+        Option<(crate::RecoveryId, u32)>,
+        Present,
+    ),
 }
 
 type PackedMember<Name> = (Role, u64, Time, u64, Name, RowEnding);
@@ -69,8 +80,12 @@ impl Member {
     }
 
     fn packed(&self) -> PackedMember<&str> {
-        let Self { role, joined, joined_at, floor, ref profile, demoted, naming, keys } = *self;
+        let Self { role, joined, joined_at, floor, ref profile, demoted, naming, keys, .. } = *self;
         let ending = match (profile.home, demoted, naming) {
+            (home, demoted, naming) if let Some(added) = self.extensions.present() => {
+                let keys = keys.recovery.map(|it| (it, keys.number));
+                RowEnding::Extended(home, demoted, naming, keys, added)
+            }
             (home, demoted, naming) if let Some(recovery) = keys.recovery => {
                 RowEnding::Keyed(home, demoted, naming, recovery, keys.number)
             }
@@ -82,7 +97,7 @@ impl Member {
     }
 
     fn unpacked((role, joined, joined_at, floor, name, ending): PackedMember<String>) -> Self {
-        let mut keys = Keys::default();
+        let (mut keys, mut extensions) = (Keys::default(), Extensions::NONE);
         let (home, demoted, naming) = match ending {
             RowEnding::Homeless => (None, None, None),
             RowEnding::Home(home) => (Some(home), None, None),
@@ -90,6 +105,11 @@ impl Member {
             RowEnding::Named(home, demoted, naming) => (home, demoted, Some(naming)),
             RowEnding::Keyed(home, demoted, naming, recovery, number) => {
                 keys = Keys { recovery: Some(recovery), number };
+                (home, demoted, naming)
+            }
+            RowEnding::Extended(home, demoted, naming, known, added) => {
+                keys = known.map_or(keys, |(it, number)| Keys { recovery: Some(it), number });
+                extensions = added.0;
                 (home, demoted, naming)
             }
         };
@@ -102,6 +122,7 @@ impl Member {
             demoted,
             naming,
             keys,
+            extensions,
         }
     }
 }
@@ -116,7 +137,7 @@ pub struct InviteTerms {
 }
 
 /// A row of a stream's invites.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Invite {
     /// The last time at which it admits anyone.
@@ -128,6 +149,9 @@ pub struct Invite {
     /// Set only in format 3, and never on an offer.
     #[serde(default)]
     pub gate: Gate,
+    /// What later releases add.
+    #[serde(default, skip_serializing_if = "Extensions::is_empty")]
+    pub extensions: Extensions,
 }
 
 /// How moderators hold an invite back.
@@ -145,6 +169,14 @@ enum InviteKind {
     Link,
     Offer,
     Gated(Gate),
+    Extended(Present, #[serde(deserialize_with = "unextended")] Box<InviteKind>),
+}
+
+fn unextended<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Box<InviteKind>, D::Error> {
+    match InviteKind::deserialize(from)? {
+        InviteKind::Extended(..) => Err(serde::de::Error::custom("an invite is extended twice")),
+        kind => Ok(kind.into()),
+    }
 }
 
 type PackedInvite = (Time, Ending<u32, (PublicKey, u64, InviteKind)>);
@@ -179,11 +211,21 @@ impl Invite {
             false if self.gate == Gate::default() => InviteKind::Link,
             false => InviteKind::Gated(self.gate),
         };
+        let kind = match self.extensions.present() {
+            Some(added) => InviteKind::Extended(added, kind.into()),
+            None => kind,
+        };
         (self.expires, Ending::new(self.uses, self.origin.map(|it| (it.maker, it.position, kind))))
     }
 
     fn unpacked((expires, ending): PackedInvite) -> Self {
         let (uses, added) = ending.split();
+        let (added, extensions) = match added {
+            Some((maker, position, InviteKind::Extended(added, kind))) => {
+                (Some((maker, position, *kind)), added.0)
+            }
+            added => (added, Extensions::NONE),
+        };
         let gate =
             if let Some((.., InviteKind::Gated(gate))) = added { gate } else { Gate::default() };
         let origin = added.map(|(maker, position, kind)| Origin {
@@ -191,7 +233,7 @@ impl Invite {
             position,
             is_offer: matches!(kind, InviteKind::Offer),
         });
-        Self { expires, uses, origin, gate }
+        Self { expires, uses, origin, gate, extensions }
     }
 }
 

@@ -38,6 +38,8 @@ pub enum Setting {
         value: Option<Bytes>,
     },
     Rule(Rule),
+    /// Of a later release. Sets that field of [`Settings::extensions`].
+    Later(crate::Extension),
 }
 
 /// The small part of a stream's state, which is always sent whole.
@@ -197,6 +199,7 @@ impl Settings {
                 }
                 Setting::Key { name, value: None } => drop(settings.keys.remove(name)),
                 Setting::Rule(_) => settings.rules = rules,
+                Setting::Later(field) => settings.extensions.put(field.clone()),
             }),
             _ if rules != self.rules => changed(&|settings| settings.rules = rules),
             _ => self.purged_by(content),
@@ -209,6 +212,7 @@ impl Settings {
         self.losses.len() <= CHAIN_RECORDS_MAX
             && self.keys.len() <= KEYS_MAX
             && keys_bytes <= KEYS_BYTES_MAX
+            && self.extensions.within_limits()
     }
 
     fn packed(&self) -> Packed<&str, BorrowedKeys<'_>> {

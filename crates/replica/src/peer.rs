@@ -384,7 +384,8 @@ pub(crate) fn hear_replica(
     let open = move |call| async move {
         let reply: Result<Reply, NetError> =
             timeout(CALL_LIMIT, call).await.map_err(|_| silence())?;
-        let frames = Frames::new(stream::unfold(reply?, chunk).boxed(), FRAME_BYTES_MAX);
+        let frames = Frames::new(stream::unfold(reply?, chunk).boxed(), FRAME_BYTES_MAX)
+            .skipping(Frame::is_skipped);
         Ok::<_, NetError>(stream::try_unfold(frames, frame))
     };
     let frames = stream::iter(begin_call_on(host, config, way, request)).then(open).try_flatten();
@@ -436,7 +437,7 @@ fn answers(reply: Reply) -> BoxStream<'static, PeerFrame> {
         Heard::Peer(frame) => Some((frame, frames)),
         Heard::Client(_) => None,
     };
-    stream::unfold(Frames::new(reply, FRAME_BYTES_MAX), next).boxed()
+    stream::unfold(Frames::new(reply, FRAME_BYTES_MAX).skipping(Frame::is_skipped), next).boxed()
 }
 
 /// Whether every fellow replica answers `request` with a yes.

@@ -55,7 +55,7 @@ impl Deref for Replica {
 
 fn sign_card(config: &Config, serial: u64) -> Signed<Card> {
     let (name, web) = (config.name.clone(), config.web.clone());
-    config.key.sign(Card { hint: config.hint(), serial, name, web })
+    config.key.sign(Card { hint: config.hint(), serial, name, web, extensions: <_>::default() })
 }
 
 impl Replica {

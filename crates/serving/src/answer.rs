@@ -27,7 +27,10 @@ impl From<Problem> for Reply {
 
 impl From<DecodeError> for Reply {
     fn from(error: DecodeError) -> Self {
-        Problem::BadRequest(error.to_string()).into()
+        match error {
+            DecodeError::Unsupported => Problem::Unsupported.into(),
+            _ => bad_request(&error.to_string()),
+        }
     }
 }
 
@@ -45,6 +48,11 @@ impl From<ReadError> for Reply {
 
 pub fn bad_request(why: &str) -> Reply {
     Problem::BadRequest(why.into()).into()
+}
+
+/// Ends a request with something of a later release in it.
+pub fn check_supported(is_supported: bool) -> Answer<()> {
+    if is_supported { Ok(()) } else { Err(Problem::Unsupported.into()) }
 }
 
 pub fn one(frame: Bytes) -> Response {

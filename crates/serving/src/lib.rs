@@ -23,7 +23,7 @@ pub use admission::{
     Admission, COPY_PIECES_MAX, Load, PAGE_PART_BYTES, Reader, SNAPSHOT_PART_BYTES, Ticket,
     content_bytes, parts_of_text,
 };
-pub use answer::{Answer, Reply, after_word, bad_request, one, respond};
+pub use answer::{Answer, Reply, after_word, bad_request, check_supported, one, respond};
 pub use egress::{Egress, Rank};
 pub use notice::Notice;
 pub use serving::Serving;

@@ -1,4 +1,4 @@
-import { Lie } from "../lie.js";
+import { Lie, Outdated } from "../lie.js";
 import { Crowded } from "../net/transport.js";
 import type { Failure } from "../routing/step.js";
 import type { Addressed } from "../wire/entries.js";
@@ -45,6 +45,7 @@ const BY_RULE: Partial<Record<Refusal, string>> = {
   InvitePaused: "the invite is paused; try again later, or ask a moderator",
   InviteBusy: "the invite has admitted all that it may for now; try again in a minute",
   NeedsPhrase: "this takes the owner's recovery phrase; restore this device from the phrase, and give it",
+  Later: "the group's authority refused, for a reason that this program does not know; upgrade it to see that",
   Archived: "the channel is archived",
   Inherited:
     "a moderator removed this circle's owner, so for 30 days nobody can set its retention, purge over 1,024 positions " +
@@ -253,6 +254,7 @@ export function failureOf(errors: readonly Error[]): Failure {
   if (cause instanceof Declined && cause.problem.kind === "Busy") return { Busy: cause.problem.retry_after_ms };
   if (causes(errors).some((it) => it instanceof Crowded)) return "Crowded";
   if (cause instanceof Behind || isDeclined(cause, "UnknownGroup")) return "Behind";
+  if (causes(errors).some((it) => it instanceof Outdated)) return "Declined";
   if (cause instanceof Incompatible || (cause instanceof Declined && !isDeclined(cause, "Unavailable")))
     return "Declined";
   return errors.some((error) => error instanceof CallFailed && error.wasHeard) ? "Unavailable" : "Unreachable";
@@ -263,7 +265,12 @@ export function errorFor(errors: readonly Error[], believed: readonly Error[] = 
   if (causes(believed).some((cause) => isDeclined(cause, "Stopped"))) return new Stopped();
   if (causes(believed).some((cause) => isDeclined(cause, "Full"))) return new Full();
   const byPolicy = causes(believed).find((cause) => cause instanceof Blocked || cause instanceof OverQuota);
+  if (causes(believed).some((it) => it instanceof Outdated) || causes(errors).some(isOutdated)) return new Outdated();
   return byPolicy ?? incompatibility(errors) ?? new Unreachable(errors);
+}
+
+export function isOutdated(cause: unknown): cause is Outdated {
+  return cause instanceof Outdated && cause.isCertain;
 }
 
 /** The version error among `errors`, unless some server might yet help. */

@@ -1,6 +1,7 @@
 import { isChannel } from "../rules/channels.js";
 import { hash } from "../rules/hashes.js";
 import { SecretKey } from "../rules/keys.js";
+import { knownVerdicts } from "../rules/later.js";
 import { LIMITS } from "../rules/limits.js";
 import type { InviteLink } from "../rules/link.js";
 import type { Row } from "../rules/map.js";
@@ -468,7 +469,7 @@ export class Group extends OwnerCalls {
         const mended = sent.map((join, index) => {
           const turn = isAboutTime(refusals[index] ?? null)
             ? join.entry.annex.turn
-            : toldTurn(statement.value.verdicts[index]);
+            : toldTurn(knownVerdicts(statement)[index]);
           const { content, annex, deadline } = join.entry;
           const after = refusals[index] === "WrongTurn" && turn === annex.turn ? deadline : 0;
           return turn === null ? join : this.parts.requester.signEntry(join.stream, content, turn, undefined, after);

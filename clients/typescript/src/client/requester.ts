@@ -5,6 +5,7 @@ import type { Lane } from "../net/transport.js";
 import { NO_TURN, namedHome, setsHome, signEntry } from "../rules/entry.js";
 import { hash } from "../rules/hashes.js";
 import { randomHex } from "../rules/keys.js";
+import { knownVerdicts } from "../rules/later.js";
 import { LIMITS } from "../rules/limits.js";
 import { firstAlone, Sealer } from "../rules/ordered.js";
 import { positionIn } from "../rules/positions.js";
@@ -131,7 +132,7 @@ export class Requester {
               terms.joined?.();
               throw new Declined({ kind: "Busy", retry_after_ms: 0 });
             }
-            if (frame.kind !== "Verdicts" || frame.value.value.verdicts[0]?.kind !== "Refused") {
+            if (frame.kind !== "Verdicts" || knownVerdicts(frame.value)[0]?.kind !== "Refused") {
               const value = await verify(chain, ask, frame);
               return { statement: value.statement, value };
             }
@@ -177,7 +178,7 @@ export class Requester {
    */
   async turnFor(stream: Hash, content: Content): Promise<number | Refusal> {
     const { statement } = await this.verdictsOn([this.signEntry(stream, content, NO_TURN)], { signal: never() }, false);
-    const [verdict] = statement.value.verdicts;
+    const [verdict] = knownVerdicts(statement);
     return toldTurn(verdict) ?? (verdict?.kind === "Refused" ? refusalOf(verdict.value) : NO_TURN);
   }
 
@@ -198,9 +199,10 @@ export class Requester {
         home,
         proof: this.proofToBring(all),
         sealed: null,
+        extensions: [],
       };
       const isFirstAlone = (frame: Frame) =>
-        inOrder && frame.kind === "Verdicts" && frame.value.value.verdicts.length === 1;
+        inOrder && frame.kind === "Verdicts" && knownVerdicts(frame.value).length === 1;
       return {
         request: { kind: "Submit", value: inOrder && this.directory.isRelay(via) ? this.seal(submit) : submit },
         verify: (chain, frame) => verifyReceipts(chain, isFirstAlone(frame) ? firstAlone(submit) : submit, frame),
@@ -209,7 +211,7 @@ export class Requester {
     hangUp();
     const { answer, chain, breaks } = value;
     if (breaks === this.breaks) this.ledger.receive(answer.statement);
-    for (const [at, verdict] of answer.statement.value.verdicts.entries()) {
+    for (const [at, verdict] of knownVerdicts(answer.statement).entries()) {
       const own = all[at];
       if (own?.entry.author !== this.userKey) continue;
       if (verdict.kind === "Refused") noteRefusal(this.record, own, refusalOf(verdict.value));
@@ -234,14 +236,14 @@ export class Requester {
     for (let clockRetries = 0; ; clockRetries++) {
       const { value, hangUp } = await this.exchange<Answer>("live", terms, (via) => {
         const { ask, request } = this.sign({ kind: "Heads" }, via, this.deadline(), this.user.key.certificate);
-        const isRefusal = (frame: Frame) => frame.kind === "Verdicts" && frame.value.value.verdicts.length > 0;
+        const isRefusal = (frame: Frame) => frame.kind === "Verdicts" && knownVerdicts(frame.value).length > 0;
         return {
           request,
           verify: (chain, frame) => (isRefusal(frame) ? verifyVerdict : verifyHeads)(chain, ask, frame),
         };
       });
       hangUp();
-      const [verdict] = value.answer.statement.value.verdicts;
+      const [verdict] = knownVerdicts(value.answer.statement);
       const refusal = verdict?.kind === "Refused" ? refusalOf(verdict.value) : null;
       // The key is checked first, and a new one has cleared the home.
       if (!refusal || refusal === "WrongHome" || refusal === "WrongKey")
@@ -283,7 +285,7 @@ export class Requester {
         : asked;
     // Only the home gets the secret, so an authority cannot send the ask there as the user.
     const nonce = hash.nonce(secret).slice(0, 32);
-    const ask = { ...this.address(via), nonce, user: key.public, via, expires, operation, certificate };
+    const ask = { ...this.address(via), nonce, user: key.public, via, expires, operation, certificate, extensions: [] };
     return { ask, request: { kind: "Ask", ask: key.signed(hash.ask, ask), secret } };
   }
 

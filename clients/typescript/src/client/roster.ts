@@ -1,6 +1,7 @@
 // A stream's whole roster at one head, even while people come and go.
 
-import { Lie } from "../lie.js";
+import { Lie, Outdated } from "../lie.js";
+import { laterInEntry } from "../rules/later.js";
 import { type Placed, placedMember, type WithPositions } from "../rules/placed.js";
 import { replayAll, rosterRoot } from "../rules/roster.js";
 import { newest } from "../rules/window.js";
@@ -30,8 +31,13 @@ export async function rosterOf(group: Group, reader: GroupReader, stream: Hash):
   // Only leaving and coming back meanwhile can hide some.
   if (BigInt(commits.length) !== end - start) throw new Refused("NoAccess");
   replayAll(members, first.state.settings, commits);
-  if (rosterRoot(members) !== state.tip.roots.roster)
-    throw new Unreachable([new CallFailed("the group's authority", new Lie("Rows"))]);
+  if (rosterRoot(members) !== state.tip.roots.roster) {
+    // A later release's fold may do more to a row than is repeated here.
+    const later = [...state.settings.extensions, ...commits.flatMap(({ entry }) => laterInEntry(entry))];
+    throw later.length > 0
+      ? new Outdated()
+      : new Unreachable([new CallFailed("the group's authority", new Lie("Rows"))]);
+  }
   const head = { ...state.head, position: numbering.position(state.head.position) };
   return { head, members: new Map([...members].map(([user, row]) => [user, placedMember(row, numbering)])) };
 }

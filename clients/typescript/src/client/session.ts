@@ -19,7 +19,7 @@ import type { Courier } from "./courier/courier.js";
 import type { GroupCursors, SessionCursors } from "./cursors.js";
 import type { Directory, User } from "./directory.js";
 import type { Erasures } from "./erasures.js";
-import { Blocked, Declined, Forked, Full, Incompatible, Refused, Unreachable } from "./errors.js";
+import { Blocked, Declined, Forked, Full, Incompatible, isOutdated, Refused, Unreachable } from "./errors.js";
 import type { Terms, Won } from "./exchange.js";
 import { LostRanges } from "./lost-ranges.js";
 import { newestOf } from "./newest.js";
@@ -602,5 +602,5 @@ function endOf({ state, numbering }: StreamView): bigint {
 function isFinal(cause: unknown): boolean {
   // `NoAccess` comes from a gap in a stream that the user has just left, and the next snapshot says so.
   if (cause instanceof Refused) return cause.refusal !== "NoAccess";
-  return [Incompatible, Full, Blocked, Forked].some((kind) => cause instanceof kind);
+  return isOutdated(cause) || [Incompatible, Full, Blocked, Forked].some((kind) => cause instanceof kind);
 }

@@ -1,5 +1,6 @@
 // The writes whose callers wait for a verdict: each is signed, takes its place in the order, and is stored before it leaves.
 
+import { Outdated } from "../lie.js";
 import { NO_TURN, saltNotBefore, saltTiedTo, takesTurn, tightensHistory } from "../rules/entry.js";
 import { contentFits, LIMITS } from "../rules/limits.js";
 import type { InviteLink } from "../rules/link.js";
@@ -206,7 +207,7 @@ export class Writer {
   /** When there are none, `sent` has the entries that may land. */
   private async verdicts(submitted: Promise<Result[]>, sent: readonly Addressed[]): Promise<Result[]> {
     const results = await submitted.catch((error: unknown) => {
-      const isUnsigned = [Unreachable, Stopped, Incompatible, Full, Blocked, OverQuota].some(
+      const isUnsigned = [Unreachable, Stopped, Incompatible, Outdated, Full, Blocked, OverQuota].some(
         (kind) => error instanceof kind,
       );
       throw sent.length > 0 && isUnsigned && error instanceof Error ? new OutcomeUnknown(sent, error) : error;

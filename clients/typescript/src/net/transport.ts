@@ -1,6 +1,8 @@
-import { check } from "../lie.js";
+import { check, Outdated } from "../lie.js";
+import { laterInFrame } from "../rules/later.js";
 import { LIMITS } from "../rules/limits.js";
 import { decode, decodeWithAdditions, Reader } from "../wire/bcs.js";
+import { isCritical } from "../wire/extensions.js";
 import { Frame } from "../wire/frames.js";
 import type { Key } from "../wire/state.js";
 import { STAPLES_ADDITION, Staples } from "../wire/vouches.js";
@@ -65,7 +67,7 @@ function decodeStapled(bytes: Uint8Array): Stapled {
   }
 }
 
-/** `flowed` is told of each chunk. */
+/** Passes over the frames of later releases that allow it. `flowed` is told of each chunk. */
 export async function* framesOf(body: AsyncIterable<Uint8Array>, flowed?: (bytes: number) => void): Frames {
   let chunks: Uint8Array[] = [];
   let buffered = 0;
@@ -82,7 +84,10 @@ export async function* framesOf(body: AsyncIterable<Uint8Array>, flowed?: (bytes
         length = reader.number(4);
         check(length <= LIMITS.frameBytes, "Malformed");
       } else {
-        yield decodeStapled(reader.take(length));
+        const frame = decodeStapled(reader.take(length));
+        const later = laterInFrame(frame);
+        if (!later) yield frame;
+        else if (isCritical(later)) throw new Outdated(false);
         length = null;
       }
     }

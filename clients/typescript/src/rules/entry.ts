@@ -5,6 +5,7 @@ import { FORMAT_1, FORMAT_3, FORMAT_4, FORMAT_VERSION, type Hash, type Key, type
 import { belongsInChannel, channelPolicy, isChannel, markedAsChannel } from "./channels.js";
 import { hash } from "./hashes.js";
 import { randomHex, type SecretKey } from "./keys.js";
+import { laterInEntry } from "./later.js";
 import { contentFits, LIMITS } from "./limits.js";
 import { indexOf, type Range } from "./positions.js";
 import { coversFit, newCovers, strippedEntry } from "./text.js";
@@ -132,8 +133,10 @@ export function removedBy({ author, content }: Entry): Key | null {
   return content.kind === "Kick" || content.kind === "Ban" || content.kind === "Removal" ? content.user : null;
 }
 
-function isInFormat({ version, content, annex }: Entry): boolean {
+function isInFormat(entry: Entry): boolean {
+  const { version, content, annex } = entry;
   const { kind } = content;
+  if (version < FORMAT_4 && laterInEntry(entry).length > 0) return false;
   if (kind === "Channel" || kind === "BeginChannel") return version >= FORMAT_4;
   if (annex.turn === null && version >= FORMAT_3 && takesTurn(content)) return false;
   if (

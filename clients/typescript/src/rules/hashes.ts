@@ -3,6 +3,7 @@ import { bytesToHex } from "@noble/hashes/utils.js";
 import { bool, bytes, type Codec, joined, list, option, pair, string, struct, u32, u64, Writer } from "../wire/bcs.js";
 import { Head, Header, Unsigned } from "../wire/entries.js";
 import { Precedents } from "../wire/evidence.js";
+import { growing } from "../wire/extensions.js";
 import { Statement, Verdict } from "../wire/frames.js";
 import { Binding, Deposit, Recall, Relisting, Unregistration, VaultList } from "../wire/keys.js";
 import {
@@ -81,7 +82,11 @@ export const hash = {
   head: tagged(80, Head),
   heads: tagged(
     81,
-    struct({ group: Hash, tenure: u32, time: u32, request: option(Hash), root: Hash, verdicts: list(Verdict) }),
+    growing(
+      { group: Hash, tenure: u32, time: u32, request: option(Hash), root: Hash, verdicts: list(Verdict) },
+      "request",
+      Hash,
+    ),
   ),
   text: tagged(82, pair(Salt, string)),
   heldHeads: tagged(84, list(Hash)),

@@ -2,6 +2,7 @@
 
 import { check } from "../lie.js";
 import type { Entry, Setting } from "../wire/entries.js";
+import { withinLimits } from "../wire/extensions.js";
 import { FORMAT_3, type Settings } from "../wire/state.js";
 import { keysFit, LIMITS } from "./limits.js";
 import { rulesAfter } from "./moderation.js";
@@ -54,6 +55,13 @@ function withSetting(settings: Settings, setting: Setting, position: bigint): Se
       return { ...settings, keys_open: setting.value };
     case "Rule":
       return settings;
+    case "Later": {
+      const others = settings.extensions.filter(({ tag }) => tag !== setting.value.tag);
+      const extensions =
+        setting.value.value.length > 0 ? [...others, setting.value].sort((a, b) => a.tag - b.tag) : others;
+      check(withinLimits(extensions), "Settings");
+      return { ...settings, extensions };
+    }
     case "Key": {
       const keys = new Map(settings.keys);
       if (setting.value) keys.set(setting.name, setting.value);

@@ -77,9 +77,11 @@ function stripNamed(text: string, naming: Naming | null): [string, Naming | null
   return [left, { ...naming, cover }];
 }
 
-export function strippedRow({ role, joined, joined_at, floor, profile, demoted, naming: whole, keys }: Member): Member {
+export function strippedRow(row: Member): Member {
+  const { role, joined, joined_at, floor, profile, demoted, naming: whole, keys, extensions } = row;
   const [name, naming] = stripNamed(profile.name, whole);
-  return { role, joined, joined_at, floor, profile: { name, home: profile.home }, demoted, naming, keys };
+  const stripped = { role, joined, joined_at, floor, profile: { name, home: profile.home }, demoted, naming, keys };
+  return extensions ? { ...stripped, extensions } : stripped;
 }
 
 export function strippedChannel(row: Channel): Channel {

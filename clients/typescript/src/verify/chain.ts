@@ -1,10 +1,12 @@
-import { check, Lie } from "../lie.js";
+import { check, Lie, Outdated } from "../lie.js";
 import { hash } from "../rules/hashes.js";
 import { signatureHolds, signedBy } from "../rules/keys.js";
+import { checkUnderstood, laterProvision } from "../rules/later.js";
 import { fits, LIMITS } from "../rules/limits.js";
 import { isValidHint } from "../rules/link.js";
 import { encode } from "../wire/bcs.js";
 import { Evidence } from "../wire/evidence.js";
+import { isCritical } from "../wire/extensions.js";
 import type { Card, CarriedBranch, ChainPart, ChainRecord, Overruling } from "../wire/records.js";
 import { type Hash, type Key, RECORD_VERSION, type Signed } from "../wire/state.js";
 import { isWeak, overrulingOf, type Provisions, settlementOf, stepOf } from "./records.js";
@@ -105,7 +107,7 @@ export class Chain {
     try {
       return Chain.merge(this.group, this, { skipped: this.records.length, records });
     } catch (error) {
-      if (error instanceof Lie) return null;
+      if (error instanceof Lie || error instanceof Outdated) return null;
       throw error;
     }
   }
@@ -182,7 +184,7 @@ export class Chain {
       const [skipped, records] = [branch.shared, recordsOf(branch)];
       return skipped > 0 && this.fork({ skipped, records }) === skipped ? this.upTo(skipped).followedBy(records) : null;
     } catch (error) {
-      if (error instanceof Lie) return null;
+      if (error instanceof Lie || error instanceof Outdated) return null;
       throw error;
     }
   }
@@ -201,7 +203,9 @@ export class Chain {
   }
 
   private extend(records: readonly ChainRecord[], signatures: Signatures[]): Chain {
-    const chain = records.reduce<Chain>((before, record) => {
+    // No record after one that must be understood can be checked.
+    const end = records.findIndex((record) => laterProvision(record).some(isCritical)) + 1 || records.length;
+    const chain = records.slice(0, end).reduce<Chain>((before, record) => {
       const left = overrulingOf(record);
       check(!left || before.admitsOverruling(left), "Chain.Link");
       const settlement = settlementOf(record);
@@ -212,6 +216,7 @@ export class Chain {
       signatures.every((hold) => hold()),
       "Chain.Signature",
     );
+    checkUnderstood(records.slice(0, end).flatMap(laterProvision));
     return chain;
   }
 

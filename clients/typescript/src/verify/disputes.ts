@@ -14,7 +14,7 @@ export function ordersOf(records: readonly ChainRecord[]): Hash[] {
     if (record.kind === "Handoff") return hash.order(record.succession.value.order.value);
     if (record.kind === "Owner") return hash.ownerChange(record.change.value);
     if (record.kind === "Amendment") return hash.amendment(record.amendment.value);
-    return record.value.order ? hash.lossOrder(record.value.order.value) : [];
+    return record.kind === "Loss" && record.value.order ? hash.lossOrder(record.value.order.value) : [];
   });
 }
 

@@ -113,6 +113,7 @@ export class Hindsight {
 function allows({ roles, retentionS, rules }: Rights, { author, content }: Entry, founder: Key = author): boolean {
   if (content.kind === "Create") return author === founder;
   if (content.kind === "Expire") return content.retention_s === retentionS;
+  if (content.kind === "Later") return true;
   if (refusalBy(rules, content, roles.get(author) ?? "Member")) return false;
   if (needsOwner(content)) return roles.get(author) === "Owner";
   return !needsModerator(content) || roles.has(author);

@@ -1,6 +1,7 @@
 import { check } from "../lie.js";
 import { isChannel } from "../rules/channels.js";
 import { hash } from "../rules/hashes.js";
+import { checkUnderstood } from "../rules/later.js";
 import { LAST_PATH, pathAfter, provenRows, type Row } from "../rules/map.js";
 import type { MapValues } from "../rules/placed.js";
 import { isWhole, strippedChannel, strippedRow } from "../rules/text.js";
@@ -39,6 +40,7 @@ export function verifyListing<Name extends MapName>(chain: Chain, ask: Ask, map:
           ? provenRows(Invite, proof.value, roots.invites, range)
           : whole(provenRows(Channel, proof.value, roots.channels, range, strippedChannel));
   check(rows && (map !== "Channels" || rows.every(([id]) => isChannel(id))), "Rows");
+  for (const [, row] of rows) if (typeof row === "object" && "extensions" in row) checkUnderstood(row.extensions);
   check(rows.length > 0 || through === LAST_PATH, "Range");
   return verified({ statement, head, rows: rows as Row<MapValues[Name]>[], next: pathAfter(through) });
 }

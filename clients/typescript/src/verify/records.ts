@@ -57,7 +57,7 @@ export function giverOf(order: LossOrder | undefined, chain: Chain): { owner: Ke
 
 /** What `record` does as the next of `chain`. */
 export function stepOf(chain: Chain, record: ChainRecord): Step {
-  check(record.kind !== "Genesis", "Chain.Link");
+  check(record.kind !== "Genesis" && record.kind !== "Later", "Chain.Link");
   if (record.kind === "Handoff") return handoff(chain, record);
   if (record.kind === "Loss") return loss(chain, record);
   if (record.kind === "Amendment") return amended(chain, record);
@@ -132,6 +132,7 @@ function amended({ provisions, current }: Chain, { amendment, consent, witness }
     signedBy(provisions.owner_key, hash.amendment, amendment) &&
     signatureHolds(current.key, hash.amendmentWitness([amendment, consent]), witness) &&
     (consenter === null || consent === null || signatureHolds(consenter, hash.consent(amendment), consent));
+  if (change.kind === "Later") return { named: amendment.value, holds, provisions };
   const field = { StandingOrder: "has_standing_order", Standby: "standby", OwnerKey: "owner_key" }[change.kind];
   return { named: amendment.value, holds, provisions: { ...provisions, [field]: change.value } };
 }

@@ -1,16 +1,18 @@
 // Slots, spans and pages.
 
-import { check } from "../lie.js";
+import { check, Outdated } from "../lie.js";
 import { authorClaims } from "../rules/certificates.js";
 import { countLessPurges, countOfAll, countsAfter } from "../rules/counts.js";
 import { entryDigest, isByAuthority, isWellFormed } from "../rules/entry.js";
 import { hash } from "../rules/hashes.js";
 import { allHold, type Claim } from "../rules/keys.js";
+import { laterInEntry } from "../rules/later.js";
 import { LIMITS } from "../rules/limits.js";
 import { indexOf, positionIn } from "../rules/positions.js";
 import { append, openTip, type Tip, tipPast } from "../rules/tip.js";
 import { decode, Reader } from "../wire/bcs.js";
 import { type Entry, type Head, type Header, Slot } from "../wire/entries.js";
+import { isCritical } from "../wire/extensions.js";
 import { type Page, Skip, type Span } from "../wire/frames.js";
 import type { Index, Position } from "../wire/numbers.js";
 import type { TailMode } from "../wire/requests.js";
@@ -81,7 +83,15 @@ export class Linker {
   /** Whether the last step was a skip that only the next slot can prove. */
   isOwedASlot = false;
 
+  /** A slot must be understood, and is not. From there on only the hashes are checked. */
+  isBeyond = false;
+
   constructor(private readonly chain: Chain) {}
+
+  /** For when the slots have led to a signed head. */
+  checkUnderstood(): void {
+    if (this.isBeyond) throw new Outdated();
+  }
 
   /** The tip after `skip`, if a reader in `mode` may pass over it. */
   skip(from: Tip, skip: Skip, mode: TailMode, passesPurges = false): Tip {
@@ -133,7 +143,8 @@ export class Linker {
         const follows = tenure.copied !== null && tenure.number > reached.number;
         check(follows && content.first_lost === positionIn(reached, index), "Tenure");
       }
-      this.checkEntry(slot.entry, header);
+      this.isBeyond ||= laterInEntry(slot.entry).some(isCritical);
+      if (!this.isBeyond) this.checkEntry(slot.entry, header);
       this.signed.push({ entry: slot.entry, digest: appended.digest });
       return Object.assign(linked, {
         entry: slot.entry,
@@ -180,6 +191,7 @@ export class Linker {
   span(head: Tip, span: Span, skips: Uint8Array = new Uint8Array(), passesPurges = false): Linked[] {
     const { tip, commits } = this.walk(head.stream, { span, skips }, passesPurges);
     check(head.tree.descendsFrom(tip.tree, span.closing), "Head");
+    this.checkUnderstood();
     return commits;
   }
 

@@ -2,6 +2,7 @@ import { check } from "../lie.js";
 import { isChannel } from "../rules/channels.js";
 import { countOfAll } from "../rules/counts.js";
 import { hash } from "../rules/hashes.js";
+import { checkUnderstood, knownVerdicts } from "../rules/later.js";
 import { LIMITS } from "../rules/limits.js";
 import { provenRows, type Row } from "../rules/map.js";
 import { type Placed, placedMember } from "../rules/placed.js";
@@ -105,7 +106,7 @@ export async function verifySnapshot(
   const { heads } = statement.value;
   const last = statement.value.verdicts.at(-1);
   const signedPages = last?.kind === "Pages" ? last.value : null;
-  const verdicts = statement.value.verdicts.slice(0, signedPages ? -1 : undefined);
+  const verdicts = knownVerdicts(statement).slice(0, signedPages ? -1 : undefined);
   const told = verdicts.at(-1);
   const returns = new Map(told?.kind === "Returns" ? told.value : []);
   if (told?.kind === "Returns") verdicts.pop();
@@ -131,10 +132,12 @@ export async function verifySnapshot(
   const checkState = (claimed: StreamSnapshot, head: Head | undefined, passesPurges: boolean) => {
     const { tip, commits } = checkHead(chain, linker, claimed, head, passesPurges);
     check(settingsHash(claimed.settings) === tip.roots.settings && isWhole(...claimed.settings.namings), "Settings");
+    checkUnderstood(claimed.settings.extensions);
     const numbering = new Numbering(claimed.settings.losses, positionIn(chain.current, 0n));
     check(numbering.fits(tip.tree.size), "Settings");
     const lender = isChannel(tip.stream) ? basis : undefined;
     const member = lender ? rowInChannel(lender, tip, claimed) : checkMembership(ask.user, tip, claimed);
+    checkUnderstood(member.extensions);
     basis ??= { tip, member };
     return { tip, commits, numbering, member, admission: (lender?.member ?? member).joined };
   };
@@ -153,6 +156,7 @@ export async function verifySnapshot(
       rows?.every(([, row]) => isWhole(row.naming)),
       "Rows",
     );
+    checkUnderstood(rows?.flatMap(([, row]) => row.extensions ?? []));
     const first = returns.get(tip.stream);
     check(first === undefined || (member.floor <= first && first < member.joined), "Membership");
     const needsSeal = isOpen && (tip.stream === chain.group || (want?.known ?? null) !== null);
@@ -247,6 +251,7 @@ function checkHead(
   check(head && claimed.page?.span.closing.length === 0, "Head");
   const linked = linker.walk(head.stream, claimed.page, passesPurges);
   checkHeader(linked.commits.at(-1)?.header);
+  linker.checkUnderstood();
   return linked;
 }
 

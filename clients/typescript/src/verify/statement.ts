@@ -2,6 +2,7 @@ import { check } from "../lie.js";
 import { authorHash, classOf, entryHash } from "../rules/entry.js";
 import { hash } from "../rules/hashes.js";
 import { signedBy } from "../rules/keys.js";
+import { checkUnderstood, knownVerdicts, laterInStatement } from "../rules/later.js";
 import type { WithPositions } from "../rules/placed.js";
 import { positionIn } from "../rules/positions.js";
 import { headNamedBy } from "../rules/tip.js";
@@ -40,6 +41,7 @@ export function verifyAnswers(chain: Chain, request: Hash, claimed: Signed<State
   check(claimed.value.tenure === chain.current.number, "Tenure");
   const statement = verifySigned(chain, claimed);
   check(statement.value.request === request, "OtherRequest");
+  checkUnderstood(laterInStatement(statement.value));
   return statement;
 }
 
@@ -74,7 +76,7 @@ export function verifyReceipts(
 ): Verified<Answer & { results: (Receipt | Refusal)[] }> {
   check(frame.kind === "Verdicts", "Shape");
   const statement = verifyAnswers(chain, hash.submit(submit), frame.value);
-  const { verdicts } = statement.value;
+  const verdicts = knownVerdicts(statement);
   check(verdicts.length === submit.entries.length, "Shape");
   const results = submit.entries.map((sent, index) => {
     const verdict = verdicts[index];
@@ -96,7 +98,7 @@ export function verifyReceipts(
 export function soleVerdict(chain: Chain, ask: Ask, frame: Frame): Answer & { verdict: Verdict | undefined } {
   check(frame.kind === "Verdicts", "Shape");
   const statement = verifyAnswers(chain, hash.ask(ask), frame.value);
-  const { heads, verdicts } = statement.value;
+  const [{ heads }, verdicts] = [statement.value, knownVerdicts(statement)];
   check(heads.length === 0 && verdicts.length === 1, "Shape");
   return { statement, verdict: verdicts[0] };
 }
@@ -116,7 +118,7 @@ export function verifyVerdict(
 export function verifyHeads(chain: Chain, ask: Ask, frame: Frame): Verified<Answer> {
   check(frame.kind === "Verdicts", "Shape");
   const statement = verifyAnswers(chain, hash.ask(ask), frame.value);
-  check(statement.value.verdicts.length === 0, "Shape");
+  check(knownVerdicts(statement).length === 0, "Shape");
   return verified({ statement });
 }
 
@@ -134,7 +136,7 @@ export function verifyCheck(
 ): Verified<Answer & { heads: readonly Head[] }> {
   check(frame.kind === "Verdicts", "Shape");
   const statement = verifyAnswers(chain, hash.ask(ask), frame.value);
-  const [{ heads, verdicts }, { operation }] = [statement.value, ask];
+  const [{ heads }, verdicts, { operation }] = [statement.value, knownVerdicts(statement), ask];
   if (verdicts.length === 0) return verified({ statement, heads });
   check(heads.length === 0 && verdicts.length === 1 && verdicts[0]?.kind === "Current", "Shape");
   check(operation.kind === "Check" && operation.held === checkOf(held).held, "Shape");

@@ -1,4 +1,5 @@
 import { check } from "../lie.js";
+import { checkUnderstood, laterInStatement } from "../rules/later.js";
 import { LIMITS } from "../rules/limits.js";
 import { settingsAfter } from "../rules/settings.js";
 import { isWhole, settingsHash } from "../rules/text.js";
@@ -36,7 +37,7 @@ export async function verifyTail(
   for (const step of frame.steps) {
     if (step.kind === "Slots") {
       const linked = linker.link(tip, step.value, LIMITS.slots - commits.length);
-      for (const commit of linked.commits) {
+      for (const commit of linker.isBeyond ? [] : linked.commits) {
         checkExpiry(commit, settings);
         checkMissing(commit, settings);
         if (commit.entry) settings = settingsAfter(settings, commit.entry, commit.index);
@@ -45,11 +46,13 @@ export async function verifyTail(
       }
       tip = linked.tip;
     } else tip = linker.skip(tip, step.value, mode);
-    check(settingsHash(settings) === tip.roots.settings, "Settings");
+    check(linker.isBeyond || settingsHash(settings) === tip.roots.settings, "Settings");
   }
   check(!linker.isOwedASlot, "Skipped");
   check(heads.length === 1 && sameHead(headOf(tip), heads[0]), "Head");
   check(tenure >= lastTenure, "Tenure");
+  linker.checkUnderstood();
+  checkUnderstood(laterInStatement(statement.value));
   checkWithheld(commits);
   check(isWhole(...settings.namings), "Settings");
   new Hindsight().check(chain, commits);

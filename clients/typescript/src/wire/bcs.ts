@@ -304,8 +304,8 @@ export function map<V>(value: Codec<V>, most: number): Codec<ReadonlyMap<string,
   };
 }
 
-type Fields = Record<string, Codec<unknown>>;
-type Struct<F extends Fields> = { readonly [Name in keyof F]: Infer<F[Name]> };
+export type Fields = Record<string, Codec<unknown>>;
+export type Struct<F extends Fields> = { readonly [Name in keyof F]: Infer<F[Name]> };
 
 /** The fields in the order in which they are written here. */
 export function struct<F extends Fields>(fields: F): Codec<Struct<F>> {

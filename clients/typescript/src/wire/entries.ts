@@ -17,6 +17,7 @@ import {
   u64,
   variants,
 } from "./bcs.js";
+import { Extension, growing } from "./extensions.js";
 import { Certificate, Residence, Signer } from "./keys.js";
 import { Index, Position } from "./numbers.js";
 import { Contact, Hint, OwnerChange } from "./records.js";
@@ -56,6 +57,7 @@ export const Setting = variants({
   KeysOpen: { value: bool },
   Key: { name: string, value: option(bytes) },
   Rule: { value: Rule },
+  Later: { value: Extension },
 });
 export type Setting = Infer<typeof Setting>;
 
@@ -104,11 +106,12 @@ export const Content = variants({
   Channel: { value: ChannelChange },
   BeginChannel: { value: Policy },
   Rehome: { user: Key, recovery: Key, residence: Residence },
+  Later: { value: Extension },
 });
 export type Content = Infer<typeof Content>;
 
 /** What format 3 adds to an entry. Earlier formats encode none, and read as having `NO_ANNEX`. */
-export const Annex = struct({ turn: option(u32), covers: list(option(Cover), 2), signer: Signer });
+export const Annex = growing({ turn: option(u32), covers: list(option(Cover), 2), signer: Signer }, "turn", u32);
 export type Annex = Infer<typeof Annex>;
 export const NO_ANNEX: Annex = { turn: null, covers: [], signer: { kind: "First" } };
 

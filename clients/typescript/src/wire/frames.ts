@@ -18,6 +18,7 @@ import {
   variants,
 } from "./bcs.js";
 import { Entry, Head, Header, Opening } from "./entries.js";
+import { Extension, growing, isCritical, short } from "./extensions.js";
 import { SealedMarkers, Vault } from "./keys.js";
 import { ChainPart, Hint } from "./records.js";
 import {
@@ -66,27 +67,37 @@ export const Refusal = choice(
   "Archived",
   "Inherited",
   "Locked",
+  "Later",
 );
 export type Refusal = Infer<typeof Refusal>;
 
 type Numbered = "WrongTurn" | "WrongKey" | "SlowMode" | "InviteBusy";
 /** A refusal as it is sent: that of a turn or a key comes with the right number, and that of a rate with the seconds to wait. */
-export type Reason = Exclude<Refusal, Numbered> | { readonly kind: Numbered; readonly value: number };
+export type Reason =
+  | Exclude<Refusal, Numbered | "Later">
+  | { readonly kind: Numbered; readonly value: number }
+  | { readonly kind: "Later"; readonly value: Extension };
+const LaterRefusal = short(8);
 const Reason: Codec<Reason> = {
   read(reader) {
     const kind = Refusal.read(reader);
+    if (kind === "Later") return { kind, value: LaterRefusal.read(reader) };
     return kind === "WrongTurn" || kind === "WrongKey" || kind === "SlowMode" || kind === "InviteBusy"
       ? { kind, value: u32.read(reader) }
       : kind;
   },
   write(writer, reason) {
-    Refusal.write(writer, refusalOf(reason));
-    if (typeof reason !== "string") u32.write(writer, reason.value);
+    Refusal.write(writer, typeof reason === "string" ? reason : reason.kind);
+    if (typeof reason === "string") return;
+    if (reason.kind === "Later") LaterRefusal.write(writer, reason.value);
+    else u32.write(writer, reason.value);
   },
 };
 
+/** One of a later release is `Later` if it is final, and `Unsettled` otherwise. */
 export function refusalOf(reason: Reason): Refusal {
-  return typeof reason === "string" ? reason : reason.kind;
+  if (typeof reason === "string") return reason;
+  return reason.kind === "Later" && isCritical(reason.value) ? "Unsettled" : reason.kind;
 }
 
 /** The turn that a verdict tells its entry's author, if it does. */
@@ -136,17 +147,22 @@ export const Verdict = variants({
   Own: { value: list(pair(u64, Hash), 1024) },
   Current: {},
   Overloaded: {},
+  Later: { value: Extension },
 });
 export type Verdict = Infer<typeof Verdict>;
 
-export const Statement = struct({
-  group: Hash,
-  tenure: u32,
-  time: u32,
-  request: option(Hash),
-  heads: list(Head, 2048),
-  verdicts: list(Verdict, 258),
-});
+export const Statement = growing(
+  {
+    group: Hash,
+    tenure: u32,
+    time: u32,
+    request: option(Hash),
+    heads: list(Head, 2048),
+    verdicts: list(Verdict, 258),
+  },
+  "request",
+  Hash,
+);
 export type Statement = Infer<typeof Statement>;
 
 export const Span = struct({ opening: Opening, slots: bytes, closing: list(Hash) });
@@ -223,6 +239,8 @@ export const Problem = variants({
   Overtaken: { place: u64 },
   OlderCopy: {},
   HistoryLost: {},
+  Unsupported: {},
+  Later: { value: Extension },
 });
 export type Problem = Infer<typeof Problem>;
 
@@ -243,6 +261,7 @@ export const Status = variants({
   CutOff: {},
   Overloaded: { value: Overload },
   Congested: {},
+  Later: { value: short(64) },
 });
 export type Status = Infer<typeof Status>;
 
@@ -270,6 +289,7 @@ export const Frame = variants({
   Vault: { value: Vault },
   Lag: { lag_s: option(u32), witness: option(Key), is_signed_ahead: bool },
   Markers: { value: SealedMarkers },
+  Later: { value: Extension },
 });
 export type Frame = Infer<typeof Frame>;
 

@@ -15,6 +15,7 @@ import {
   u64,
   variants,
 } from "./bcs.js";
+import { Extension, growing, short } from "./extensions.js";
 import { Hash, Key, Salt, Signature, signed } from "./state.js";
 
 export const Charter = struct({ version: u8, owner: Key, server: Key, salt: Salt });
@@ -56,6 +57,7 @@ export const Provision = variants({
   StandingOrder: { value: bool },
   Standby: { value: option(Key) },
   OwnerKey: { value: Key },
+  Later: { value: short(64) },
 });
 export type Provision = Infer<typeof Provision>;
 export const Amendment = struct({ version: u8, group: Hash, previous: Hash, change: Provision });
@@ -66,13 +68,14 @@ export const ChainRecord = variants({
   Owner: { change: signed(OwnerChange), witness: Signature },
   Loss: { value: Loss, signature: Signature },
   Amendment: { amendment: signed(Amendment), consent: option(Signature), witness: Signature },
+  Later: { value: Extension },
 });
 export type ChainRecord = Infer<typeof ChainRecord>;
 
 export const Hint = struct({ server: Key, addresses: list(string, 8) });
 export type Hint = Infer<typeof Hint>;
 
-export const Card = struct({ hint: Hint, serial: u64, name: string, web: option(string) });
+export const Card = growing({ hint: Hint, serial: u64, name: string, web: option(string) }, "web", string);
 export type Card = Infer<typeof Card>;
 
 export const Contact = variants({ Card: { value: signed(Card) }, Hint: { value: Hint } });

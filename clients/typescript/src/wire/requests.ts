@@ -2,6 +2,7 @@
 
 import { choice, type Infer, list, option, pair, string, struct, UNUSED, u32, u64, variants } from "./bcs.js";
 import { Addressed, Head } from "./entries.js";
+import { Extension, Extensions } from "./extensions.js";
 import { Attestation, Parcel, Statement } from "./frames.js";
 import { Certificate, Deposit, HomeProof, Recall, Relisting, Unregistration } from "./keys.js";
 import { Amendment, ChainPart, ChainRecord, Charter, Hint, LossOrder, Order } from "./records.js";
@@ -46,6 +47,7 @@ export const Submit = struct({
   home: option(Hint),
   proof: option(HomeProof),
   sealed: option(struct({ from: Key, parcel: Parcel })),
+  extensions: Extensions,
 });
 export type Submit = Infer<typeof Submit>;
 
@@ -85,6 +87,7 @@ export const Operation = variants({
   Own: { stream: Hash, from: u64 },
   Members: { want: Want, users: list(Key) },
   Check: { held: Hash, channels: list(Hash) },
+  Later: { value: Extension },
 });
 export type Operation = Infer<typeof Operation>;
 
@@ -98,6 +101,7 @@ export const Ask = struct({
   expires: u32,
   operation: Operation,
   certificate: option(Certificate),
+  extensions: Extensions,
 });
 export type Ask = Infer<typeof Ask>;
 

@@ -20,7 +20,7 @@ import {
   u64,
   variants,
 } from "./bcs.js";
-import { Extensions } from "./extensions.js";
+import { type Extended, Extensions, Present } from "./extensions.js";
 import { Index, Position } from "./numbers.js";
 
 /** The format of new entries and streams, and each format, since all stay readable. */
@@ -85,6 +85,13 @@ const RowEnding = variants({
   Demoted: { home: option(Key), demoted: Index },
   Named: { home: option(Key), demoted: option(Index), naming: Naming },
   Keyed: { home: option(Key), demoted: option(Index), naming: option(Naming), recovery: RecoveryId, number: u32 },
+  Extended: {
+    home: option(Key),
+    demoted: option(Index),
+    naming: option(Naming),
+    keys: option(struct({ recovery: RecoveryId, number: u32 })),
+    extensions: Present,
+  },
 });
 
 export const Member = reshaped(
@@ -95,10 +102,25 @@ export const Member = reshaped(
     const [demoted, naming] = ["demoted" in end ? end.demoted : null, "naming" in end ? end.naming : null];
     const keys: Keys =
       end.kind === "Keyed" ? { recovery: end.recovery, number: end.number } : { recovery: null, number: 0 };
-    return { role, joined, joined_at, floor, profile, demoted, naming, keys };
+    const row = { role, joined, joined_at, floor, profile, demoted, naming, keys };
+    const whole: typeof row & Extended =
+      end.kind === "Extended" ? { ...row, keys: end.keys ?? keys, extensions: end.extensions } : row;
+    return whole;
   },
-  ({ role, joined, joined_at, floor, profile: { name, home }, demoted, naming, keys: { recovery, number } }) => {
+  ({
+    role,
+    joined,
+    joined_at,
+    floor,
+    profile: { name, home },
+    demoted,
+    naming,
+    keys: { recovery, number },
+    extensions,
+  }) => {
     const row = (end: Infer<typeof RowEnding>) => ({ role, joined, joined_at, floor, name, end });
+    if (extensions?.length)
+      return row({ kind: "Extended", home, demoted, naming, keys: recovery ? { recovery, number } : null, extensions });
     if (recovery) return row({ kind: "Keyed", home, demoted, naming, recovery, number });
     if (naming) return row({ kind: "Named", home, demoted, naming });
     if (demoted !== null) return row({ kind: "Demoted", home, demoted });
@@ -110,25 +132,33 @@ export type Member = Infer<typeof Member>;
 export const InviteTerms = struct({ expires: u32, uses: option(u32) });
 export type InviteTerms = Infer<typeof InviteTerms>;
 
+const USES = { Link: {}, Offer: {}, Gated: { gate: struct({ is_paused: bool, per_minute: option(u32) }) } };
+
 /** The commit that made an invite. The key of an offer is the user's, and not a link's. */
 const Origin = struct({
   maker: Key,
   position: Index,
-  use: variants({ Link: {}, Offer: {}, Gated: { gate: struct({ is_paused: bool, per_minute: option(u32) }) } }),
+  use: variants({ ...USES, Extended: { extensions: Present, use: variants(USES) } }),
 });
 
 /** A row of a stream's invites. It has no `origin` while the stream is in format 1. */
 export const Invite = reshaped(
   struct({ expires: u32, end: ending(u32, Origin) }),
-  ({ expires, end: [uses, added] }) => ({
-    expires,
-    uses,
-    origin: added ? { maker: added.maker, position: added.position, is_offer: added.use.kind === "Offer" } : null,
-    gate: added?.use.kind === "Gated" ? added.use.gate : { is_paused: false, per_minute: null },
-  }),
-  ({ expires, uses, origin, gate }) => {
+  ({ expires, end: [uses, added] }) => {
+    const use = added?.use.kind === "Extended" ? added.use.use : added?.use;
+    const later: Extended = added?.use.kind === "Extended" ? { extensions: added.use.extensions } : {};
+    return {
+      expires,
+      uses,
+      origin: added ? { maker: added.maker, position: added.position, is_offer: use?.kind === "Offer" } : null,
+      gate: use?.kind === "Gated" ? use.gate : { is_paused: false, per_minute: null },
+      ...later,
+    };
+  },
+  ({ expires, uses, origin, gate, extensions }) => {
     const old = { kind: origin?.is_offer ? "Offer" : "Link" } as const;
-    const use = gate.is_paused || gate.per_minute !== null ? ({ kind: "Gated", gate } as const) : old;
+    const known = gate.is_paused || gate.per_minute !== null ? ({ kind: "Gated", gate } as const) : old;
+    const use = extensions?.length ? ({ kind: "Extended", extensions, use: known } as const) : known;
     return { expires, end: [uses, origin ? { ...origin, use } : undefined] as const };
   },
 );

@@ -21,6 +21,7 @@ use crate::rollback::begin_ticks;
 /// Links `records`, whose last tenure must be the `caller`'s. Any server can call, so their
 /// signatures, of which there may be thousands, are left for last.
 fn claimed_by(caller: PublicKey, group: GroupId, records: &[Record]) -> Answer<Chain> {
+    guildhall_replica::check_supported(Chain::is_supported(records))?;
     let chain = Chain::restore(group, records).ok().filter(|it| it.current().server == caller);
     chain.ok_or_else(|| bad_request("the chain does not end with the caller's tenure"))
 }

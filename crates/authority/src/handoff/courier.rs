@@ -319,7 +319,8 @@ impl Courier {
     ) -> Result<Frames, Failure> {
         let (server, address) = (self.target.0, self.addresses[replica].clone());
         let call = Call { server, address, lane, route: Route::Server, body: body.clone() };
-        Ok(Frames::new(self.replica.host.net.call(call).await.map_err(again)?, answer_bytes_max))
+        Ok(Frames::new(self.replica.host.net.call(call).await.map_err(again)?, answer_bytes_max)
+            .skipping(Frame::is_skipped))
     }
 
     async fn next(&self, frames: &mut Frames) -> Result<Option<PeerFrame>, Failure> {
@@ -331,9 +332,12 @@ impl Courier {
                 Failure::Final(HandoffOutcome::Clocks(fault))
             }
             Some(Heard::Peer(frame)) => return Ok(Some(frame)),
-            Some(Heard::Client(Frame::Problem(Problem::NotAllowed | Problem::BadRequest(_)))) => {
-                Failure::Final(HandoffOutcome::Declined)
-            }
+            Some(Heard::Client(Frame::Problem(
+                Problem::NotAllowed
+                | Problem::BadRequest(_)
+                | Problem::Unsupported
+                | Problem::Later(_),
+            ))) => Failure::Final(HandoffOutcome::Declined),
             Some(Heard::Client(Frame::Problem(Problem::Full))) => {
                 Failure::Final(HandoffOutcome::NoRoom)
             }

@@ -39,6 +39,7 @@ pub fn sign_heads(before: Option<&Group>, group: &Group) -> Option<Signed<Statem
         request: None,
         heads: heads.collect(),
         verdicts: Vec::new(),
+        extensions: <_>::default(),
     }))
 }
 

@@ -89,6 +89,7 @@ pub async fn offer(
         return Ok(answer);
     }
     // Any server can ask, so the signatures, of which there may be thousands, are checked last.
+    guildhall_replica::check_supported(Chain::is_supported(&records))?;
     let unverified = |error: ChainError| bad_request(&error.to_string());
     let claimed = Chain::restore(id.group, &records).map_err(unverified)?;
     let is_ordered = order.value == claimed.order(config.key.public())

@@ -177,7 +177,7 @@ impl Client {
                 Ok(Ok((frame, _))) => match decode_frame(&frame) {
                     Ok(Frame::Problem(problem)) => problem.into(),
                     Ok(frame) => return Ok(frame),
-                    Err(error) => Fault::Lied(error.into()),
+                    Err(error) => Lie::from(error).into(),
                 },
                 Ok(Err(error)) => error.into(),
                 Err(_) => Fault::Silent,

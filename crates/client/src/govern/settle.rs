@@ -91,7 +91,7 @@ impl Group {
             Request::Reopen { chain, order, cosignature, choice: CopyChoice::Kept { rival_loss } };
         let part = self.chain_from(&client.link(hint), &request).await?;
         let chain = Chain::verify(self.id(), &part.records)
-            .map_err(|error| Error::Lied { server, lie: error.into() })?;
+            .map_err(|error| Error::of_check(server, error.into()))?;
         if chain.last() == kept.last() {
             return Err(Error::Declined { server, problem: Problem::NotAllowed });
         }
@@ -137,7 +137,7 @@ impl Group {
         };
         let verify = |ChainPart { records, card, .. }| match Chain::verify(self.id(), &records) {
             Ok(chain) => Ok((chain, card.filter(|it| it.is_valid()).map(|it| it.value.hint))),
-            Err(error) => Err(Error::Lied { server, lie: error.into() }),
+            Err(error) => Err(Error::of_check(server, error.into())),
         };
         [chain].into_iter().chain(rivals).map(verify).collect()
     }

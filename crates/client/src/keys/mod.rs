@@ -64,7 +64,7 @@ impl Question for Presentation {
         frame: Frame,
     ) -> Result<bool, Setback> {
         match frame {
-            Frame::Verdicts(signed) if signed.value.verdicts.is_empty() => {
+            Frame::Verdicts(signed) if signed.value.known_verdicts().is_empty() => {
                 Ok(verifier.heads(&ask, &signed).map(|_| true)?)
             }
             frame => match self.0.other(group, verifier, &ask, frame) {

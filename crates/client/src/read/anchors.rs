@@ -268,7 +268,15 @@ fn an_abridged_statement_is_not_shown_as_a_witness() {
 
     let head = Head { stream: StreamId::ZERO, position: 1, id: CommitId::ZERO };
     let (group, heads, verdicts) = (GroupId::ZERO, vec![head], Vec::new());
-    let value = Statement { group, tenure: 0, time: 0, request: None, heads, verdicts };
+    let value = Statement {
+        group,
+        tenure: 0,
+        time: 0,
+        request: None,
+        heads,
+        verdicts,
+        extensions: <_>::default(),
+    };
     let whole = Arc::new(Signed { value, signature: decode(&[0; 64]).unwrap() });
     let lost = [crate::signed_head::abridged(&whole), whole.clone()];
     let lost = lost.map(|statement| SignedHead { head, statement });

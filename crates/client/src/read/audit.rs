@@ -209,6 +209,9 @@ impl Source for Audited {
                 page => break page?,
             }
         };
+        if commits.iter().filter_map(Commit::entry).any(|it| it.is_later()) {
+            return Err(group.authority_lied(Lie::Later));
+        }
         let mut cited = BTreeMap::new();
         for commit in &commits {
             let cites = commit.entry().and_then(|entry| entry.content.cites());

@@ -177,7 +177,10 @@ impl Group {
         commits.iter().for_each(|commit| repeat(&mut members, &mut settings, commit));
         clear_purged_names(&mut members, &commits);
         if members.root() != root {
-            return Err(self.authority_lied(Lie::Rows));
+            // A later release's fold may do more to a row than is repeated here.
+            let is_later = !settings.extensions.is_empty()
+                || commits.iter().filter_map(Commit::entry).any(|it| it.is_later());
+            return Err(self.authority_lied(if is_later { Lie::Later } else { Lie::Rows }));
         }
         let numbering = start.numbering();
         Ok(Some(Roster { head: numbering.place(head), members: numbering.place(members) }))
@@ -218,7 +221,7 @@ impl Group {
 
     pub(crate) fn authority_lied(&self, lie: Lie) -> Error {
         let server = self.chain().map_or(PublicKey::ZERO, |chain| chain.current().server);
-        Error::Lied { server, lie }
+        Error::of_check(server, lie)
     }
 }
 
@@ -256,6 +259,7 @@ fn repeat(members: &mut MerkleMap<Member>, settings: &mut Settings, commit: &Com
                 demoted: None,
                 naming: None,
                 keys: entry.keys(),
+                extensions: <_>::default(),
             },
         );
     }

@@ -26,6 +26,7 @@ impl Step {
             Refusal::StaleChain if is_stale => Self::Renew,
             Refusal::NoSuchTarget | Refusal::WrongKey(_) if is_stale => Self::Sign,
             Refusal::DeadlinePassed | Refusal::Unsettled => Self::Keep,
+            Refusal::Later(_) if !refusal.is_final() => Self::Keep,
             // The authority keeps the refusal until the deadline, however far off.
             Refusal::WrongTurn(_) | Refusal::DeadlineTooFar => Self::Sign,
             _ => Self::Fail,

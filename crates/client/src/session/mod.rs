@@ -453,7 +453,10 @@ impl Session {
         let was_direct = connection.way == Way::Direct;
         connection.end(&self.group, fault.as_ref());
         match fault {
-            Some(fault @ Fault::Lied(_)) if was_direct => Err(Incident { server, fault }.into()),
+            Some(fault @ (Fault::Lied(_) | Fault::LaterFrame)) if was_direct => {
+                Err(Incident { server, fault }.into())
+            }
+            Some(Fault::Outdated) => Err(Error::Outdated { server }),
             _ => Ok(()),
         }
     }

@@ -64,7 +64,7 @@ impl Question for Submission {
         frame: Frame,
     ) -> Result<VerifiedVerdicts, Setback> {
         let Frame::Verdicts(signed) = frame else { return Err(Setback::Fault(unexpected(&frame))) };
-        if signed.value.verdicts.len() == 1 && self.needs_seal() {
+        if signed.value.known_verdicts().len() == 1 && self.needs_seal() {
             submit.entries.truncate(1);
         }
         let verdicts = verifier.verdicts(&submit, &signed)?;
@@ -185,6 +185,7 @@ impl Group {
                 home: None,
                 proof: None,
                 sealed: None,
+                extensions: <_>::default(),
             },
             order,
         );

@@ -180,6 +180,7 @@ fn an_owners_phone_governs_nothing_even_before_its_key_is_replaced() {
             expires: group.time().await.unwrap() + 60,
             operation: Operation::HandOff { order, target, attempt: Some(1) },
             certificate: None,
+            extensions: <_>::default(),
         };
         let Environment { net, random, .. } = world.environment();
         let link = Link::new(&world.first, net, random);

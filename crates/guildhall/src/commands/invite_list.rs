@@ -23,7 +23,7 @@ pub async fn run(account: &mut Account, place: &Place) -> Outcome {
     let mut pages = group.list(stream, MapName::Invites, LISTING_ROWS_MAX);
     while let Some(page) = pages.next().await? {
         let Rows::Invites(rows) = page.rows() else { continue };
-        for &(key, invite @ Invite { expires, uses, origin, gate }) in rows {
+        for &(key, ref invite @ Invite { expires, uses, origin, gate, .. }) in rows {
             let (maker, is_backed) = match origin.map(|origin| origin.maker) {
                 Some(maker) => {
                     if let Entry::Vacant(row) = members.entry(maker) {

@@ -44,7 +44,7 @@ async fn made_with(visit: &Visit, key: PublicKey) -> Result<Vec<(StreamId, Publi
         for other in invites_of(visit, stream).await? {
             if making(&other.1) == making(&own.1) {
                 let ties =
-                    (tags(visit, visit.stream, own).await?, tags(visit, stream, other).await?);
+                    (tags(visit, visit.stream, &own).await?, tags(visit, stream, &other).await?);
                 let is_apart = matches!(ties, (Some(own), Some(other)) if own.iter().all(|it| !other.contains(it)));
                 found.extend((!is_apart).then_some((stream, other.0)));
             }
@@ -58,7 +58,9 @@ async fn invites_of(visit: &Visit, stream: StreamId) -> Result<Vec<(PublicKey, I
         (visit.group.list(stream, MapName::Invites, LISTING_ROWS_MAX), Vec::new());
     while let Some(page) = pages.next().await? {
         if let Rows::Invites(rows) = page.rows() {
-            all.extend(rows.iter().filter(|(_, it)| it.origin.is_some_and(|it| !it.is_offer)));
+            all.extend(
+                rows.iter().filter(|(_, it)| it.origin.is_some_and(|it| !it.is_offer)).cloned(),
+            );
         }
     }
     Ok(all)
@@ -69,7 +71,7 @@ async fn invites_of(visit: &Visit, stream: StreamId) -> Result<Vec<(PublicKey, I
 async fn tags(
     visit: &Visit,
     stream: StreamId,
-    (key, invite): (PublicKey, Invite),
+    &(key, ref invite): &(PublicKey, Invite),
 ) -> Result<Option<[InviteTag; 2]>, Error> {
     let start = invite.origin.map_or(0, |it| it.position);
     let page = visit.group.read(stream, Window::From { start, count: 1 }).await?.page;

@@ -189,9 +189,18 @@ mod tests {
             expires: 0,
             operation,
             certificate: None,
+            extensions: <_>::default(),
         };
         let (request, heads, verdicts) = (Some(ask.digest()), Vec::new(), Vec::new());
-        let statement = Statement { group, tenure: 0, time: 0, request, heads, verdicts };
+        let statement = Statement {
+            group,
+            tenure: 0,
+            time: 0,
+            request,
+            heads,
+            verdicts,
+            extensions: <_>::default(),
+        };
         let entry = Entry::sign(&key(OWNER), group, stream, [0; 16], 0, Content::Leave);
         let slots = Slots::from_iter(&vec![Slot::Full { time: 0, entry, changes: Vec::new() }; 64]);
         let opening = Tip::start(group, stream, 0).opening();

@@ -60,8 +60,15 @@ mod tests {
         let entry = Entry::sign(&key, group, group.stream(), [noise; 16], time, content);
         let slots = Slots::from_iter([&Slot::Full { time, entry, changes: Vec::new() }]);
         let heads = vec![Head { stream: group.stream(), position, id: CommitId([noise; 32]) }];
-        let statement =
-            Statement { group, tenure: 1, time, request: None, heads, verdicts: Vec::new() };
+        let statement = Statement {
+            group,
+            tenure: 1,
+            time,
+            request: None,
+            heads,
+            verdicts: Vec::new(),
+            extensions: <_>::default(),
+        };
         let frame = Frame::Tail(TailFrame {
             statement: key.sign(statement),
             steps: vec![Step::Slots(slots)],

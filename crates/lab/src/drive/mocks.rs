@@ -45,6 +45,7 @@ impl Mocks {
                 serial: u64::MAX,
                 name: "mock".into(),
                 web: None,
+                extensions: <_>::default(),
             });
             let mut known = HashMap::new();
             for group in groups {

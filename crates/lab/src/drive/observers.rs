@@ -186,6 +186,7 @@ impl Observer<'_> {
                     home: None,
                     proof: None,
                     sealed: None,
+                    extensions: <_>::default(),
                 });
             }
         })

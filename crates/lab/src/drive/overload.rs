@@ -98,6 +98,7 @@ async fn submit(
         home: None,
         proof: None,
         sealed: None,
+        extensions: <_>::default(),
     };
     let request = match world.plan.scenario.clients.route {
         RouteChoice::Direct => Request::Submit(submit.clone()),

@@ -68,6 +68,7 @@ impl<'a> Line<'a> {
             expires: world.clock.wall(world.clock.now()) + VALID_S,
             operation,
             certificate: None,
+            extensions: <_>::default(),
         });
         Request::for_ask(key, ask, secret)
     }

@@ -115,8 +115,15 @@ fn last_synced(
         let mut state = GroupState::from_chain(chain, &hints);
         for (head, tenure) in heads {
             let (heads, time, request, verdicts) = (vec![head], 0, None, Vec::new());
-            let statement =
-                Statement { group: whole.group(), tenure, time, request, heads, verdicts };
+            let statement = Statement {
+                group: whole.group(),
+                tenure,
+                time,
+                request,
+                heads,
+                verdicts,
+                extensions: <_>::default(),
+            };
             state.remember(world.keys.tenure(group, tenure).sign(statement)).ok()?;
         }
         Some(state)

@@ -71,7 +71,7 @@ pub fn sealed_part(directory: &Path) -> PathBuf {
 /// A server's card as it stands before the run. The server's own will replace it.
 pub fn card(plan: &Plan, keys: &Keys, addresses: &Addresses, server: ServerNumber) -> Signed<Card> {
     let (hint, name) = (hint(plan, keys, addresses, server), server_name(server));
-    keys.servers[server].sign(Card { hint, serial: 0, name, web: None })
+    keys.servers[server].sign(Card { hint, serial: 0, name, web: None, extensions: <_>::default() })
 }
 
 impl Setup<'_> {

@@ -103,9 +103,13 @@ mod tests {
         let addresses = addresses.split(',').map(String::from).collect();
         let hint = Hint { server: key.public(), addresses };
         match serial.map(|serial| serial.parse().unwrap()) {
-            Some(serial) => {
-                Contact::Card(key.sign(Card { hint, serial, name: String::new(), web: None }))
-            }
+            Some(serial) => Contact::Card(key.sign(Card {
+                hint,
+                serial,
+                name: String::new(),
+                web: None,
+                extensions: <_>::default(),
+            })),
             None => Contact::Hint(hint),
         }
     }

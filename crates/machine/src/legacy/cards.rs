@@ -63,7 +63,8 @@ mod tests {
     fn card(number: usize, addresses: &str, serial: u64) -> Arc<Signed<Card>> {
         let server = PublicKey(std::array::from_fn(|at| number.to_le_bytes()[at % 2]));
         let hint = Hint { server, addresses: addresses.split(',').map(String::from).collect() };
-        let card = Card { hint, serial, name: String::new(), web: None };
+        let card =
+            Card { hint, serial, name: String::new(), web: None, extensions: <_>::default() };
         Arc::new(SecretKey::from_seed([1; 32]).sign(card))
     }
 

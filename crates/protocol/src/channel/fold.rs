@@ -26,7 +26,10 @@ pub(crate) struct Footing {
 impl Content {
     /// Whether `stream` can have it, as far as being a channel goes.
     pub(crate) fn may_be_in(&self, stream: crate::StreamId) -> bool {
-        !stream.is_channel() || self.belongs_in_channel() || matches!(self, Self::BeginChannel(_))
+        !stream.is_channel()
+            || self.belongs_in_channel()
+            || matches!(self, Self::BeginChannel(_))
+            || self.later_kind().is_some()
     }
 
     fn belongs_in_channel(&self) -> bool {

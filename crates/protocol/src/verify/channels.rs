@@ -41,5 +41,13 @@ pub(super) fn row_in_channel(
         }
     };
     let profile = Profile::default();
-    Ok(Member { floor, joined: floor, profile, demoted: None, naming: None, ..*row })
+    Ok(Member {
+        floor,
+        joined: floor,
+        profile,
+        demoted: None,
+        naming: None,
+        extensions: row.extensions.clone(),
+        ..*row
+    })
 }

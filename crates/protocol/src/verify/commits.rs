@@ -146,6 +146,9 @@ pub(super) struct Linked {
     pub claims: Vec<Claim>,
     /// Whether they are followed by a skip that only the next slot can prove.
     pub is_owed_a_slot: bool,
+    /// One of them must be understood, and is not. From there on only the hashes are checked, which
+    /// show whether the authority has signed for it.
+    pub is_beyond: bool,
     /// Those of certificates, which each entry under a later key repeats.
     certified: std::collections::HashSet<Claim>,
 }
@@ -177,6 +180,11 @@ impl Linked {
         let has_count = has_count || super::planted::has(super::planted::Fault::SkipsUncounted);
         ensure(has_count && tip.roots().settings == settings, Lie::Skipped)
     }
+}
+
+/// For `commits` that lead to a signed head.
+pub(super) fn check_understood(commits: &[Commit]) -> Result<(), Lie> {
+    ensure(!commits.iter().filter_map(Commit::entry).any(Entry::is_critical), Lie::Later)
 }
 
 /// Checks that every withheld commit has its purge in `commits` or `purges`, both ascending.
@@ -243,7 +251,8 @@ impl Verifier<'_> {
                 None => self.chain.tenure(reached),
             };
             let tenure = tenure.ok_or(Lie::Tenure)?;
-            if let (Some(entry), Some(hashes)) = (slot.entry(), hashes) {
+            linked.is_beyond |= slot.entry().is_some_and(Entry::is_critical);
+            if let (Some(entry), Some(hashes), false) = (slot.entry(), hashes, linked.is_beyond) {
                 self.check_entry(entry, &header, tenure)?;
                 let mut claims = entry.author_claims(&hashes);
                 linked.claims.extend(claims.next());
@@ -289,7 +298,7 @@ impl Verifier<'_> {
             _ => true,
         };
         let possible = possible && entry.content.may_be_in(header.stream);
-        ensure(possible && entry.check_form(header.time).is_ok(), Lie::Entry)?;
+        ensure(possible && entry.check_known_form(header.time).is_ok(), Lie::Entry)?;
         ensure(!entry.content.is_by_authority() || entry.author == tenure.key, Lie::Author)?;
         if let Content::Seal { position, previous, server } = entry.content {
             // A tail meets a seal before it hears of the record that follows it.
@@ -312,7 +321,7 @@ impl Verifier<'_> {
     ) -> Result<Vec<Commit>, Lie> {
         let (tip, commits) = self.walk(head.stream(), page, claims)?;
         ensure(head.tree().descends_from(tip.tree().clone(), &span.closing), Lie::Head)?;
-        Ok(commits)
+        check_understood(&commits).map(|()| commits)
     }
 
     /// The tip after `span` and its commits, which nothing vouches for yet.

@@ -144,6 +144,7 @@ impl Rights {
             Content::Join { .. } | Content::Accept | Content::Decline => {
                 !self.rules.closed && !self.rules.locked
             }
+            Content::Later(_) => true,
             content if content.is_by_authority() => true,
             content => {
                 let role = self.roles.get(&entry.author).copied().unwrap_or(Role::Member);

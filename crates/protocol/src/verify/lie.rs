@@ -71,4 +71,14 @@ pub enum Lie {
     /// A purge, an expiry or the reader's floor lacks the signed entries that gave the right to it.
     #[error("content is hidden by someone who is not shown to have had the right")]
     Warrant,
+    /// No lie: the authority has signed something of a later release, which must be understood.
+    #[error("the group has something that only a later release can read")]
+    Later,
+}
+
+impl Lie {
+    /// Whether it is no lie, and shows that this program needs an upgrade.
+    pub fn is_later(&self) -> bool {
+        matches!(self, Self::Later | Self::Chain(ChainError::Later))
+    }
 }

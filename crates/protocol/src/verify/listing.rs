@@ -17,6 +17,15 @@ pub enum Rows {
 }
 
 impl Rows {
+    fn has_critical(&self) -> bool {
+        match self {
+            Self::Roster(rows) => rows.iter().any(|it| it.1.extensions.has_critical()),
+            Self::Invites(rows) => rows.iter().any(|it| it.1.extensions.has_critical()),
+            Self::Channels(rows) => rows.iter().any(|it| it.1.extensions.has_critical()),
+            _ => false,
+        }
+    }
+
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
         match self {
@@ -108,6 +117,7 @@ impl Verifier<'_> {
             _ => return Err(Lie::Shape),
         };
         let (rows, next) = (rows.or(Err(Lie::Rows))?, successor(through));
+        ensure(!rows.has_critical(), Lie::Later)?;
         // A page holds a row or reaches the end, so a relay cannot stretch a listing forever.
         ensure(!rows.is_empty() || next.is_none(), Lie::Range)?;
         Ok(VerifiedListing { head, roots, rows, next })

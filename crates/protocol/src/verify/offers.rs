@@ -1,5 +1,6 @@
 //! The places in circles that a member has been offered.
 
+use super::statement::Answer;
 use super::{Lie, Verifier, ensure};
 use crate::limits::{NAME_BYTES_MAX, OFFERS_MAX};
 use crate::{Ask, Offer, Operation, Signed, Statement, StreamId, Tagged, Verdict};
@@ -24,9 +25,9 @@ impl VerifiedOffers {
 impl Verifier<'_> {
     /// Checks the answer to an [`Operation::Offers`].
     pub fn offers(&self, ask: &Ask, signed: &Signed<Statement>) -> Result<VerifiedOffers, Lie> {
-        let Statement { heads, verdicts, .. } = self.answer(ask.digest(), signed)?;
+        let Answer { heads, verdicts, .. } = self.answer(ask.digest(), signed)?;
         let (Operation::Offers { after }, [], [Verdict::Offers(offers)]) =
-            (&ask.operation, &heads[..], &verdicts[..])
+            (&ask.operation, heads, verdicts)
         else {
             return Err(Lie::Shape);
         };

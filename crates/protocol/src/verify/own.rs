@@ -1,5 +1,6 @@
 //! What a member needs to retract their own texts, also from before their floor.
 
+use super::statement::Answer;
 use super::{Lie, Verifier, ensure};
 use crate::limits::OWN_SLOTS;
 use crate::{Ask, Hash, Operation, Signed, Statement, Tagged, Verdict};
@@ -8,9 +9,9 @@ impl Verifier<'_> {
     /// Checks the answer to an [`Operation::Own`]. It is the authority's signed word: a proof would
     /// show commits below the floor. A false row gets no further than the refusal of its retraction.
     pub fn own(&self, ask: &Ask, signed: &Signed<Statement>) -> Result<Vec<(u64, Hash)>, Lie> {
-        let Statement { heads, verdicts, .. } = self.answer(ask.digest(), signed)?;
+        let Answer { heads, verdicts, .. } = self.answer(ask.digest(), signed)?;
         let (&Operation::Own { from, .. }, [], [Verdict::Own(rows)]) =
-            (&ask.operation, &heads[..], &verdicts[..])
+            (&ask.operation, heads, verdicts)
         else {
             return Err(Lie::Shape);
         };

@@ -1,5 +1,6 @@
 //! A tenure's seal without the commit that holds it, and the circles that it cannot have sealed.
 
+use super::statement::Answer;
 use super::{Lie, Verifier, ensure};
 use crate::{Ask, Content, Entry, Operation, Signed, Statement, Tagged, Verdict};
 
@@ -7,9 +8,9 @@ impl Verifier<'_> {
     /// Checks the answer to an [`Operation::Seal`]. A seal is the word of the tenure that it ended.
     /// That there is none is only the authority's, which may send the circle's creation instead.
     pub fn seal_entry(&self, ask: &Ask, signed: &Signed<Statement>) -> Result<Option<Entry>, Lie> {
-        let Statement { heads, verdicts, .. } = self.answer(ask.digest(), signed)?;
+        let Answer { heads, verdicts, .. } = self.answer(ask.digest(), signed)?;
         let (&Operation::Seal { stream, tenure, .. }, [], [Verdict::Seal(entry)]) =
-            (&ask.operation, &heads[..], &verdicts[..])
+            (&ask.operation, heads, verdicts)
         else {
             return Err(Lie::Shape);
         };

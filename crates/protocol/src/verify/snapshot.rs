@@ -6,6 +6,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::channels::{has_only_asked_channels, row_in_channel};
+use super::commits::check_understood;
+use super::statement::Answer;
 use super::{Commit, Hindsight, Lie, Verifier, ensure};
 use crate::limits::{SNAPSHOT_PAGES_WEIGHT, SNAPSHOT_STREAMS_MAX};
 use crate::tree::Frontier;
@@ -201,7 +203,7 @@ impl Verifier<'_> {
         statement: Signed<Statement>,
         parts: &[StreamSnapshot],
     ) -> Result<VerifiedSnapshot, Lie> {
-        let Statement { heads, verdicts, .. } = self.answer(ask.digest(), &statement)?;
+        let Answer { heads, verdicts, .. } = self.answer(ask.digest(), &statement)?;
         let (wants, joins, first) = match &ask.operation {
             Operation::Open(open) => (&open.wants[..], open.joins.len(), ask.group.stream()),
             Operation::Read(want) | Operation::Members { want, .. }
@@ -213,7 +215,7 @@ impl Verifier<'_> {
         };
         let (pages, verdicts) = match verdicts.split_last() {
             Some((pages @ Verdict::Pages(_), rest)) => (Some(pages), rest),
-            _ => (None, &verdicts[..]),
+            _ => (None, verdicts),
         };
         let (returns, verdicts) = match verdicts.split_last() {
             Some((Verdict::Returns(returns), rest)) => (returns.iter().copied().collect(), rest),
@@ -313,7 +315,8 @@ impl Verifier<'_> {
             part.page.as_ref().filter(|page| page.span.closing.is_empty()).ok_or(Lie::Head)?;
         let (tip, commits) = self.walk(head.stream, (&page.span, &page.skips, window), claims)?;
         let header = *commits.last().ok_or(Lie::Head)?.header();
-        check(&header).map(|()| (header, tip, commits))
+        check(&header)?;
+        check_understood(&commits).map(|()| (header, tip, commits))
     }
 
     /// A channel rests on the `group`-wide stream.
@@ -327,6 +330,7 @@ impl Verifier<'_> {
     ) -> Result<VerifiedStream, Lie> {
         let (header, tip, page) = self.head(head, (part, window), claims)?;
         ensure(part.settings.digest() == tip.roots().settings, Lie::Settings)?;
+        ensure(!part.settings.extensions.has_critical(), Lie::Later)?;
         let numbering = Numbering::new(&part.settings, self.chain.current());
         ensure(numbering.fits(tip.size()) && !part.settings.is_stripped(), Lie::Settings)?;
         let group = group.filter(|_| head.stream.is_channel());
@@ -334,6 +338,7 @@ impl Verifier<'_> {
             Some(group) => Some(row_in_channel(group, &tip, part)?),
             None => part.membership.value(tip.roots().roster, &ask.user).ok().flatten(),
         };
+        ensure(member.iter().all(|it| !it.extensions.has_critical()), Lie::Later)?;
         ensure(group.is_some() == head.stream.is_channel(), Lie::Shape)?;
         let placed = |&Member { floor, joined, .. }: &Member| {
             // Whoever joined during the present run of full history reads from its start.
@@ -350,6 +355,7 @@ impl Verifier<'_> {
         };
         let (rows, settings) = (rows.or(Err(Lie::Rows))?, part.settings.clone());
         ensure(rows.iter().all(|(_, row)| !row.is_stripped()), Lie::Rows)?;
+        ensure(rows.iter().all(|(_, row)| !row.extensions.has_critical()), Lie::Later)?;
         let size = tip.size();
         Ok(VerifiedStream {
             header,

@@ -68,17 +68,26 @@ impl VerifiedVerdicts {
     }
 }
 
+/// What this release reads of a statement that answers a request.
+pub(super) struct Answer<'a> {
+    pub time: Time,
+    pub heads: &'a [Head],
+    pub verdicts: &'a [Verdict],
+}
+
 impl Verifier<'_> {
-    /// The statement, if the current tenure made it for the request with this digest.
+    /// What the statement says, if the current tenure made it for the request with this digest.
     pub(super) fn answer<'a>(
         &self,
         request: Hash,
         signed: &'a Signed<Statement>,
-    ) -> Result<&'a Statement, Lie> {
+    ) -> Result<Answer<'a>, Lie> {
         ensure(signed.value.tenure == self.chain.current().number, Lie::Tenure)?;
         ensure(statement_claim(self.chain, signed)?.holds(), Lie::Signature)?;
         ensure(signed.value.request == Some(request), Lie::OtherRequest)?;
-        Ok(&signed.value)
+        ensure(!signed.value.is_critical(), Lie::Later)?;
+        let Statement { time, ref heads, .. } = signed.value;
+        Ok(Answer { time, heads, verdicts: signed.value.known_verdicts() })
     }
 
     /// Whether the current tenure has said, at about the time `now`, that it is overloaded.
@@ -91,7 +100,8 @@ impl Verifier<'_> {
 
     /// Checks a statement that came without its snapshot. It must show that a join of `ask` took effect.
     pub fn joined(&self, ask: &Ask, signed: &Signed<Statement>) -> Result<(), Lie> {
-        ensure(self.answer(ask.digest(), signed)?.has_joined(), Lie::Shape)
+        self.answer(ask.digest(), signed)?;
+        ensure(signed.value.has_joined(), Lie::Shape)
     }
 
     /// Checks the answer to `submit`.
@@ -117,7 +127,7 @@ impl Verifier<'_> {
             Verdict::Refused(refusal) => Ok(Err(*refusal)),
             _ => Err(Lie::Shape),
         };
-        let results = submit.entries.iter().zip(&statement.verdicts).map(result);
+        let results = submit.entries.iter().zip(statement.verdicts).map(result);
         Ok(VerifiedVerdicts { time: statement.time, results: results.collect::<Result<_, _>>()? })
     }
 
@@ -129,12 +139,13 @@ impl Verifier<'_> {
         signed: &Signed<Statement>,
     ) -> Result<Statement, Lie> {
         let statement = self.answer(ask.digest(), signed)?;
-        let heads = match (&statement.heads[..], &statement.verdicts[..]) {
+        let heads = match (statement.heads, statement.verdicts) {
             (heads, []) => heads,
             ([], [Verdict::Current]) if ask.operation.holds(held) => held,
             _ => return Err(Lie::Shape),
         };
-        Ok(Statement { heads: heads.to_vec(), verdicts: Vec::new(), ..*statement })
+        let (verdicts, extensions) = Default::default();
+        Ok(Statement { heads: heads.to_vec(), verdicts, extensions, ..signed.value })
     }
 
     /// Checks the answer to an [`crate::Operation::Heads`], whose heads are then the authority's. Returns its time.
@@ -147,7 +158,7 @@ impl Verifier<'_> {
     /// Checks the one verdict on an ask that got nothing else. Also returns the authority's time.
     pub fn verdict(&self, ask: &Ask, signed: &Signed<Statement>) -> Result<(Verdict, Time), Lie> {
         let statement = self.answer(ask.digest(), signed)?;
-        match (&statement.heads[..], &statement.verdicts[..]) {
+        match (statement.heads, statement.verdicts) {
             ([], [verdict @ (Verdict::Refused(_) | Verdict::Handoff(_) | Verdict::Attempt(_))]) => {
                 Ok((verdict.clone(), statement.time))
             }

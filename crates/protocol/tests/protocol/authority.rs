@@ -371,7 +371,15 @@ impl Authority {
         verdicts: Vec<Verdict>,
     ) -> Signed<Statement> {
         let (group, tenure, time) = (self.group(), self.tenure(), self.time);
-        tenure_key(tenure).sign(Statement { group, tenure, time, request, heads, verdicts })
+        tenure_key(tenure).sign(Statement {
+            group,
+            tenure,
+            time,
+            request,
+            heads,
+            verdicts,
+            extensions: <_>::default(),
+        })
     }
 
     pub fn ask(&self, user: &str, operation: Operation) -> Signed<Ask> {
@@ -387,6 +395,7 @@ impl Authority {
             expires,
             operation,
             certificate: None,
+            extensions: <_>::default(),
         })
     }
 
@@ -469,6 +478,7 @@ impl Authority {
                 heads.sort_by_key(|head| head.stream != self.main());
                 return Frame::Verdicts(sign(heads, vec![]));
             }
+            Operation::Later(_) => return Frame::Problem(Problem::Unsupported),
             Operation::HandOff { .. } => {
                 let verdict = Verdict::Handoff(HandoffOutcome::Declined);
                 return Frame::Verdicts(sign(vec![], vec![verdict]));

@@ -65,7 +65,13 @@ fn all_the_lists_of_a_message_together_are_limited_as_they_decode() {
 
     let chain = |addresses| {
         let hint = Hint { addresses: vec![String::new(); addresses], ..hint() };
-        let card = key("ada").sign(Card { hint, serial: 0, name: String::new(), web: None });
+        let card = key("ada").sign(Card {
+            hint,
+            serial: 0,
+            name: String::new(),
+            web: None,
+            extensions: <_>::default(),
+        });
         group.chain.part(0, Some(card))
     };
     assert!(!decodes(Frame::Chain(chain(4 << 20))));
@@ -110,6 +116,7 @@ fn requests_are_limited() {
             nonce: [0; 16],
             entries,
             home: None,
+            extensions: <_>::default(),
         }))
     });
     let lookup = |hints| {

@@ -28,7 +28,7 @@ fn additions_are_ignored_and_any_other_trailing_bytes_are_refused() {
     let (frame, request) = (group.answer(&ask.value), Request::Ask(ask));
     let trailers: [(&[u8], bool); 7] = [
         (&[0, 0], true),
-        (&[1, 3, 7, 7, 7, 200, 1, 7], true),
+        (&[1, 3, 7, 7, 7, 127, 1, 7], true),
         (&[0], false),
         (&[1, 3, 7, 7], false),
         (&[1, 0, 1, 0], false),

@@ -51,6 +51,7 @@ impl Model {
             demoted: None,
             naming: None,
             keys: Default::default(),
+            extensions: <_>::default(),
         };
         self.end_offer(user);
         self.roster.insert(user, member);
@@ -330,7 +331,13 @@ impl Model {
                     let (expires, origin) = (time + 30 * 86_400, origin(true));
                     self.invites.insert(
                         *user,
-                        Invite { expires, uses: Some(1), origin, gate: Gate::default() },
+                        Invite {
+                            expires,
+                            uses: Some(1),
+                            origin,
+                            gate: Gate::default(),
+                            extensions: <_>::default(),
+                        },
                     );
                 }
             }
@@ -400,7 +407,13 @@ impl Model {
                 let InviteTerms { expires, uses } = *terms;
                 self.invites.insert(
                     *key,
-                    Invite { expires, uses, origin: origin(false), gate: Gate::default() },
+                    Invite {
+                        expires,
+                        uses,
+                        origin: origin(false),
+                        gate: Gate::default(),
+                        extensions: <_>::default(),
+                    },
                 );
             }
             Content::Revoke { key } => {
@@ -445,6 +458,7 @@ impl Model {
             Setting::KeysOpen(open) => settings.keys_open = open,
             Setting::Key { name, value: Some(value) } => _ = settings.keys.insert(name, value),
             Setting::Key { name, value: None } => _ = settings.keys.remove(&name),
+            Setting::Later(_) => unreachable!("no test draws one"),
         }
         let bytes: usize = settings.keys.iter().map(|(name, value)| name.len() + value.len()).sum();
         check(bytes <= 8192, TooLarge)

@@ -20,6 +20,7 @@ fn three_messages() -> Submit {
         home: None,
         proof: None,
         sealed: None,
+        extensions: <_>::default(),
     }
 }
 

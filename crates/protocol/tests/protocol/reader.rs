@@ -179,6 +179,7 @@ fn spell_salts(value: &mut Value) {
 /// The name that `docs/spec/protocol.md` gives a failure.
 pub fn name_of(lie: &Lie) -> String {
     match lie {
+        _ if lie.is_later() => "Later".into(),
         Lie::Chain(error) => format!("Chain.{}", variant(error)),
         Lie::Link(fault) => format!("Link.{}", variant(fault)),
         other => variant(other),

@@ -114,7 +114,13 @@ mod tests {
 
     fn card(serial: u64) -> Signed<Card> {
         let hint = Hint { server: key(SERVER).public(), addresses: vec![format!("host:{serial}")] };
-        key(SERVER).sign(Card { hint, serial, name: "server".into(), web: None })
+        key(SERVER).sign(Card {
+            hint,
+            serial,
+            name: "server".into(),
+            web: None,
+            extensions: <_>::default(),
+        })
     }
 
     #[test]

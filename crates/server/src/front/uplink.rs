@@ -73,7 +73,8 @@ impl Uplink {
     ) -> Result<Frames, NetError> {
         let (server, address) = (self.config.hint.server.0, self.config.replicas[replica].as_str());
         let call = Call { server, address: address.into(), lane: Lane::Live, route, body };
-        Ok(Frames::new(self.serving.host.net.call(call).await?, Route::Front.request_bytes_max()))
+        Ok(Frames::new(self.serving.host.net.call(call).await?, Route::Front.request_bytes_max())
+            .skipping(guildhall_protocol::Frame::is_skipped))
     }
 
     /// Watches each replica in turn, for as long as it serves. Never returns.

@@ -50,7 +50,13 @@ fn mock(scene: &Scene, name: &str, user: &User, home: &Site) -> (Arc<Silent>, Re
     let genesis = Genesis::sign(user.key.sign(charter), key_of("tenure").public(), &key);
     let (made_up, hint) =
         (Chain::found(genesis).unwrap(), Hint { server, addresses: vec![address] });
-    let card = key.sign(Card { hint, serial: 1, name: "mock".into(), web: None });
+    let card = key.sign(Card {
+        hint,
+        serial: 1,
+        name: "mock".into(),
+        web: None,
+        extensions: <_>::default(),
+    });
     let mut wire = scene.wire(None);
     (wire.group, wire.via, wire.reader) = (made_up.group(), Some(home.key()), None);
     let mut request = wire.ask(&user.key, Operation::Heads);

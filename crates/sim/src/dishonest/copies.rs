@@ -370,8 +370,13 @@ mod tests {
         let hint = Hint { server, addresses: vec!["target:1".into()] };
         let answer = |signer: &SecretKey, key: &SecretKey, serial| {
             let succession = signer.sign(Succession { order: order.clone(), key: key.public() });
-            let card =
-                target.sign(Card { hint: hint.clone(), serial, name: "target".into(), web: None });
+            let card = target.sign(Card {
+                hint: hint.clone(),
+                serial,
+                name: "target".into(),
+                web: None,
+                extensions: <_>::default(),
+            });
             PeerFrame::Accepted { succession, card, sizes: Vec::new(), is_whole: false }.to_bytes()
         };
         let (order, source) = (order.clone(), hint.clone());

@@ -152,6 +152,7 @@ impl Errands {
             nonce: [0; _],
             entries: vec![entry],
             home: None,
+            extensions: <_>::default(),
         };
         let call =
             self.call_to(tenure.server, Route::Client, Request::Submit(submit).to_bytes())?;

@@ -105,6 +105,7 @@ impl Liar {
             request: Some(ask.digest()),
             heads: Vec::new(),
             verdicts: vec![Verdict::Handoff(HandoffOutcome::Stalled)],
+            extensions: <_>::default(),
         })))
     }
 

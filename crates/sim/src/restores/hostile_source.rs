@@ -40,7 +40,13 @@ impl Source<'_> {
 
     /// The attempt that names the standby's copy, and what that has.
     async fn follow(&self) -> Option<(u64, Vec<(StreamId, u64)>)> {
-        let card = Card { hint: self.own.hint(), serial: 0, name: "hostile".into(), web: None };
+        let card = Card {
+            hint: self.own.hint(),
+            serial: 0,
+            name: "hostile".into(),
+            web: None,
+            extensions: <_>::default(),
+        };
         let (group, records) = (self.chain.group(), self.chain.records().to_vec());
         match self
             .ask(PeerRequest::Follow { group, records, source: self.own.key.sign(card) })

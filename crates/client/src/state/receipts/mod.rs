@@ -144,8 +144,15 @@ mod tests {
     fn kept(leaf: impl Fn(Head) -> Hash) -> Vec<u64> {
         let (stream, zero) = (StreamId::ZERO, Hash::ZERO);
         let (heads, verdicts) = Default::default();
-        let value =
-            Statement { group: GroupId::ZERO, tenure: 0, time: 0, request: None, heads, verdicts };
+        let value = Statement {
+            group: GroupId::ZERO,
+            tenure: 0,
+            time: 0,
+            request: None,
+            heads,
+            verdicts,
+            extensions: <_>::default(),
+        };
         let statement = Arc::new(Signed { value, signature: Signature([0; 64]) });
         let (mut receipts, mut tree) = (Receipts::default(), Frontier::default());
         let mut previous = CommitId::ZERO;

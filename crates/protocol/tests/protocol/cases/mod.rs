@@ -5,6 +5,7 @@ mod formats;
 mod hindsight;
 mod honest;
 mod keys;
+pub mod later;
 pub mod losses;
 mod names;
 mod pages;
@@ -38,6 +39,7 @@ pub static CASES: LazyLock<Vec<Case>> = LazyLock::new(|| {
     hindsight::add(&mut cases);
     warrants::add(&mut cases);
     keys::add(&mut cases);
+    later::add(&mut cases);
     losses::add(&mut cases);
     names::add(&mut cases);
     rules::add(&mut cases);
@@ -192,6 +194,7 @@ impl Authority {
             home: None,
             proof: None,
             sealed: None,
+            extensions: <_>::default(),
         };
         let judge = |Addressed { entry, .. }: &Addressed| {
             self.commit(stream, entry.clone()).map_or_else(Verdict::Refused, Verdict::Committed)

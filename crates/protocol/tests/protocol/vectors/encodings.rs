@@ -13,7 +13,7 @@ use crate::story::*;
 
 pub fn card() -> Card {
     let web = Some("https://one.example".into());
-    Card { hint: hint(), serial: 3, name: "ember".into(), web }
+    Card { hint: hint(), serial: 3, name: "ember".into(), web, extensions: <_>::default() }
 }
 
 fn attestation() -> Signed<Attestation> {
@@ -257,7 +257,7 @@ fn contents(group: &Authority) -> Vec<Content> {
     written.into_iter().map(|entry| entry.content.clone()).chain(others).collect()
 }
 
-fn valid<T>(kind: &str, values: impl IntoIterator<Item = T>) -> Vec<Value>
+pub(super) fn valid<T>(kind: &str, values: impl IntoIterator<Item = T>) -> Vec<Value>
 where
     T: Serialize + DeserializeOwned + PartialEq + std::fmt::Debug,
 {
@@ -268,7 +268,7 @@ where
     values.into_iter().map(one).collect()
 }
 
-fn invalid<T: DeserializeOwned>(kind: &str, name: &str, spaced: &str) -> Value {
+pub(super) fn invalid<T: DeserializeOwned>(kind: &str, name: &str, spaced: &str) -> Value {
     let hex = spaced.replace(' ', "");
     assert!(decode::<T>(&hex::decode(&hex).unwrap()).is_err(), "{name}");
     json!({ "type": kind, "name": name, "hex": hex })
@@ -284,8 +284,9 @@ pub fn all() -> Value {
     );
     let slots = [0, 4, 7, 10].map(|position| group.wide().served(position));
     let verdicts = |kind| (0..).map_while(move |number| decode::<Verdict>(&[kind, number]).ok());
-    let link = *group.wide().state().invites.get(&id("invite")).unwrap();
-    let gated = |(is_paused, per_minute)| Invite { gate: Gate { is_paused, per_minute }, ..link };
+    let link = group.wide().state().invites.get(&id("invite")).unwrap();
+    let gated =
+        |(is_paused, per_minute)| Invite { gate: Gate { is_paused, per_minute }, ..link.clone() };
     let by_rules = {
         use Refusal::*;
         [
@@ -305,7 +306,10 @@ pub fn all() -> Value {
         valid("Settings", [Settings::default(), settings]),
         valid("Settings", states.iter().map(|state| (*state.settings).clone())),
         valid("Member", new.wide().state().roster.iter().map(|(_, member)| member.clone())),
-        valid("Invite", states.iter().flat_map(|state| state.invites.iter().map(|row| *row.1))),
+        valid(
+            "Invite",
+            states.iter().flat_map(|state| state.invites.iter().map(|row| row.1.clone())),
+        ),
         valid("Invite", [(true, None), (false, Some(600))].map(gated)),
         valid("Slot", slots),
         valid(
@@ -340,6 +344,7 @@ pub fn all() -> Value {
         ),
         valid("Request", requests()),
         valid("Frame", frames()),
+        super::later::valid_values(),
     ];
     let content = |name, hex| invalid::<Content>("Content", name, hex);
     let keyed =
@@ -374,5 +379,5 @@ pub fn all() -> Value {
         keyed("a key twice", "02 0161 00 0161 00"),
         invalid::<Frame>("Frame", "259 verdicts", &encoded(&Frame::Verdicts(joined))),
     ];
-    json!({ "valid": valid.concat(), "invalid": invalid })
+    json!({ "valid": valid.concat(), "invalid": ([&invalid[..], &super::later::invalid_values()].concat()) })
 }

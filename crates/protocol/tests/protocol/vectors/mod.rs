@@ -2,6 +2,7 @@
 
 mod encodings;
 mod keys;
+mod later;
 mod released;
 mod vouches;
 

@@ -185,7 +185,13 @@ fn a_home_cannot_fill_a_group_with_its_cards() {
         join_with(&scene, &scene.user(), addresses(0)).await;
         let announce = async |serial: usize| {
             let (hint, serial) = (addresses(serial), serial as u64);
-            let card = key_of("home").sign(Card { hint, serial, name: "home".into(), web: None });
+            let card = key_of("home").sign(Card {
+                hint,
+                serial,
+                name: "home".into(),
+                web: None,
+                extensions: <_>::default(),
+            });
             let tenure = TenureId { group: scene.owner.id(), number: 0 };
             let request = PeerRequest::Card { tenure, card }.to_bytes();
             let wire = scene.wire(Some(key_of("home").public()));

@@ -174,7 +174,13 @@ struct Founder(Hint, Vec<Chain>);
 impl Handler for Founder {
     fn handle(self: Arc<Self>, request: Incoming) -> Response {
         let Ok(Request::Chain { group, .. }) = Request::from_bytes(&request.body) else { panic!() };
-        let card = Card { hint: self.0.clone(), serial: 1, name: "founder".into(), web: None };
+        let card = Card {
+            hint: self.0.clone(),
+            serial: 1,
+            name: "founder".into(),
+            web: None,
+            extensions: <_>::default(),
+        };
         let part = |chain: &Chain| chain.part(0, Some(key_of("founder").sign(card)));
         match self.1.iter().find(|chain| chain.group() == group).map(part) {
             Some(part) => stream::iter([Frame::Chain(part).to_bytes()]).boxed(),

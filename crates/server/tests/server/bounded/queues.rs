@@ -39,7 +39,13 @@ fn home(scene: &Scene, name: &str) -> Wire {
     let key = key_of(name).public();
     let mut wire = scene.wire(Some(key));
     (wire.via, wire.is_server) = (Some(key), true);
-    let card = Card { hint: config(name, 1).hint(), serial: 1, name: name.into(), web: None };
+    let card = Card {
+        hint: config(name, 1).hint(),
+        serial: 1,
+        name: name.into(),
+        web: None,
+        extensions: <_>::default(),
+    };
     wire.card = Some(key_of(name).sign(card));
     wire
 }

@@ -122,7 +122,13 @@ fn request_to_mock(host: &Host, home: &Hint, name: &str, address: &str) -> Reque
     let charter = pest.sign(Charter { version: RECORD_VERSION, owner, server, salt: [0; 16] });
     let made_up = Chain::found(Genesis::sign(charter, key_of("tenure").public(), &mock)).unwrap();
     let hint = Hint { server, addresses: vec![address.into()] };
-    let card = Some(mock.sign(Card { hint, serial: 1, name: "mock".into(), web: None }));
+    let card = Some(mock.sign(Card {
+        hint,
+        serial: 1,
+        name: "mock".into(),
+        web: None,
+        extensions: <_>::default(),
+    }));
     let mut wire = Wire::new(host.clone(), made_up.group());
     wire.via = Some(home.server);
     let mut request = wire.ask(&pest, Operation::Heads);

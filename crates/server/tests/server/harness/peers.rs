@@ -71,7 +71,13 @@ pub fn acceptance(order: Signed<Order>) -> PeerFrame {
     let (key, hint) = (key_of("mock"), config("mock", 1).hint());
     PeerFrame::Accepted {
         succession: key.sign(Succession { order, key: key_of("tenure").public() }),
-        card: key.sign(Card { hint, serial: 1, name: "mock".into(), web: None }),
+        card: key.sign(Card {
+            hint,
+            serial: 1,
+            name: "mock".into(),
+            web: None,
+            extensions: <_>::default(),
+        }),
         sizes: Vec::new(),
         is_whole: false,
     }

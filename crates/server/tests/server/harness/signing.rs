@@ -23,7 +23,15 @@ pub fn answering(
 ) -> Response {
     let ask = called.request().unwrap().ask().unwrap().value.clone();
     let (group, time, request) = (ask.group, ask.expires - 120, Some(ask.digest()));
-    let statement = key.sign(Statement { group, tenure: 0, time, request, heads, verdicts });
+    let statement = key.sign(Statement {
+        group,
+        tenure: 0,
+        time,
+        request,
+        heads,
+        verdicts,
+        extensions: <_>::default(),
+    });
     stream::iter([Frame::Verdicts(statement).to_bytes()]).boxed()
 }
 

@@ -117,6 +117,7 @@ impl Wire {
             entries,
             home: None,
             proof: None,
+            extensions: <_>::default(),
         };
         match self.via.filter(|_| !self.is_server) {
             Some(home) => {
@@ -139,6 +140,7 @@ impl Wire {
             expires,
             operation,
             certificate: None,
+            extensions: <_>::default(),
         };
         match self.is_server {
             true => Request::Ask(user.sign(ask)),

@@ -231,7 +231,13 @@ fn a_head_that_a_rival_tenure_signed_stops_nothing() {
         let witnesses = (1..200).map(async |serial| {
             sleep(ms(serial)).await;
             let hint = config("source", 1).hint();
-            let card = server.sign(Card { hint, serial, name: "source".into(), web: None });
+            let card = server.sign(Card {
+                hint,
+                serial,
+                name: "source".into(),
+                web: None,
+                extensions: <_>::default(),
+            });
             source.show(rival.part(0, Some(card)), head.clone()).await;
         });
         let activated = async {
@@ -402,8 +408,13 @@ fn a_copy_is_refused_if_it_has_a_card_that_its_home_has_not_signed() {
             let (wide, hint) = (source.wide(), config("home", 1).hint());
             source.commit("owner", wide, Content::SetHome(Some(hint.server)));
             // No true card could ever replace it.
-            let card =
-                Card { hint: hint.clone(), serial: u64::MAX, name: String::new(), web: None };
+            let card = Card {
+                hint: hint.clone(),
+                serial: u64::MAX,
+                name: String::new(),
+                web: None,
+                extensions: <_>::default(),
+            };
             let contacts = vec![Contact::Card(key_of(signer).sign(card))];
             source.commit("tenure", wide, Content::Home { home: hint.server, contacts });
             source.offer().await;

@@ -58,6 +58,7 @@ fn a_standby_that_makes_up_a_head_stops_nothing() {
             request: None,
             heads: vec![Head { stream: scene.stream, position: 99, id: CommitId::ZERO }],
             verdicts: Vec::new(),
+            extensions: <_>::default(),
         });
         let has_lied = Arc::new(AtomicBool::new(false));
         let noted = has_lied.clone();

@@ -111,7 +111,13 @@ fn a_card_that_a_home_passes_on_is_committed_only_with_its_own_signature() {
         wire.is_server = true;
         let moved = Content::SetHome(Some(home.server));
         let request = wire.submit(vec![wire.entry(&member.key, scene.stream, moved)]);
-        let card = Card { hint: home.clone(), serial: 1, name: "home".into(), web: None };
+        let card = Card {
+            hint: home.clone(),
+            serial: 1,
+            name: "home".into(),
+            web: None,
+            extensions: <_>::default(),
+        };
         wire.card = Some(key_of("stranger").sign(card.clone()));
         let answer = wire.call((&scene.first, 0), &request).await;
         assert!(matches!(answer, Frame::Problem(Problem::BadRequest(_))), "{answer:?}");

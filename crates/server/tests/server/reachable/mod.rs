@@ -10,6 +10,7 @@ pub mod failover;
 pub mod fronts;
 pub mod idle_tails;
 pub mod joining;
+mod later_kinds;
 pub mod loopback;
 pub mod lost_links;
 pub mod moved_homes;

@@ -368,7 +368,13 @@ fn a_home_is_told_of_a_handoff_whichever_replica_took_its_request() {
             if wire.call((&scene.first, replica), &request).await
                 == Frame::Problem(Problem::Unavailable)
             {
-                let card = Card { hint: home.hint(), serial: 1, name: "home".into(), web: None };
+                let card = Card {
+                    hint: home.hint(),
+                    serial: 1,
+                    name: "home".into(),
+                    web: None,
+                    extensions: <_>::default(),
+                };
                 wire.card = Some(key_of("home").sign(card));
                 wire.call((&scene.first, replica), &request).await;
             }

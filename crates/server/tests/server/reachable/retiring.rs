@@ -188,7 +188,13 @@ fn a_card_is_taken_only_from_its_own_server_and_only_for_the_roster() {
         assert!(scene.resident(&outsider).await.group.snapshot().await.is_err());
         let second = scene.hand_off("second").await;
         let card = |signer: &str, hint| {
-            key_of(signer).sign(Card { hint, serial: u64::MAX, name: "card".into(), web: None })
+            key_of(signer).sign(Card {
+                hint,
+                serial: u64::MAX,
+                name: "card".into(),
+                web: None,
+                extensions: <_>::default(),
+            })
         };
         let elsewhere = Config { key: key_of("home"), ..config("elsewhere", 1) }.hint();
 

@@ -215,7 +215,13 @@ fn a_trunks_card_outlasts_another_trunk_of_the_same_home() {
         let client = scene.resident(&home).await.group.client().clone();
         let lobby = client.found(&scene.first.hint(), "Lobby", Policy::Full).await.unwrap();
         let _tail = lobby.resume(&View::default()).await.unwrap();
-        let card = Card { hint: home.hint(), serial: 1, name: "home".into(), web: None };
+        let card = Card {
+            hint: home.hint(),
+            serial: 1,
+            name: "home".into(),
+            web: None,
+            extensions: <_>::default(),
+        };
         let card = Some(Box::new(key_of("home").sign(card)));
         let open = encode_versioned(&Up::Open { trunk: 1, card, seen: Vec::new() });
         for replica in scene.first.replicas() {

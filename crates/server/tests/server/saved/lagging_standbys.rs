@@ -132,7 +132,13 @@ fn it_takes_a_purge_ahead_of_its_place_only_if_a_moderator_has_signed_that() {
             };
             frame
         };
-        let card = Card { hint: scene.first.hint(), serial: 0, name: "first".into(), web: None };
+        let card = Card {
+            hint: scene.first.hint(),
+            serial: 0,
+            name: "first".into(),
+            web: None,
+            extensions: <_>::default(),
+        };
         let (records, source) = (chain.records().to_vec(), scene.first.config.key.sign(card));
         let follow = PeerRequest::Follow { group: chain.group(), records, source };
         let PeerFrame::Following { attempt, .. } = ask(follow).await else { panic!() };

@@ -65,7 +65,13 @@ fn a_restored_standby_drops_no_circle_on_its_sources_bare_word() {
         let ask = async |request: PeerRequest| {
             Heard::from_prefixed(&wire.raw((&standby, 0), Route::Server, request.to_bytes()).await)
         };
-        let card = Card { hint: scene.first.hint(), serial: 0, name: "first".into(), web: None };
+        let card = Card {
+            hint: scene.first.hint(),
+            serial: 0,
+            name: "first".into(),
+            web: None,
+            extensions: <_>::default(),
+        };
         let (records, source) = (chain.records().to_vec(), scene.first.config.key.sign(card));
         let answer = ask(PeerRequest::Follow { group: chain.group(), records, source }).await;
         let Some(Heard::Peer(PeerFrame::Following { attempt, .. })) = answer else { panic!() };

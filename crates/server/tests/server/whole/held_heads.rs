@@ -97,6 +97,7 @@ fn invented(scene: &Scene, user: PublicKey, number: u64, content: Content) -> St
         demoted: None,
         naming: None,
         keys: Default::default(),
+        extensions: <_>::default(),
     };
     state.roster.insert(user, row);
     let entry = Entry::sign_in(FORMAT_1, &key_of("puppet"), group, stream, [0; 16], 0, content);
