@@ -109,3 +109,14 @@ export function nextTask(): Promise<unknown> {
     port2.postMessage(null);
   }).finally(() => port1.close());
 }
+
+/** A length of time, in the largest unit that it is a whole number of. */
+export function span(seconds: number): string {
+  const units = [
+    [86_400, "day"],
+    [3600, "hour"],
+    [60, "minute"],
+  ] as const;
+  const [size, unit] = units.find(([size]) => seconds % size === 0) ?? [1, "second"];
+  return count(seconds / size, unit);
+}

@@ -2,7 +2,7 @@
 
 import type { Commit, Content, Key, Rule, Setting } from "guildhall";
 import type { Checks } from "./checks.js";
-import { button, count, element, inOrder, quoted } from "./dom.js";
+import { button, count, element, inOrder, quoted, span } from "./dom.js";
 import type { People } from "./people.js";
 
 export interface RowContext {
@@ -144,6 +144,11 @@ function describe(
       return [author, content.is_paused ? " paused an invite" : " resumed an invite"];
     case "RateInvite":
       return [author, ` let an invite admit ${content.per_minute ?? "any number"} a minute`];
+    case "KeepInvite":
+      return [author, content.is_lasting ? " made an invite the group's own" : " gave an invite back to its maker"];
+    case "Timeout":
+      if (content.for_s === 0) return [author, " lifted the timeout of ", people.label(content.user)];
+      return [author, " timed ", people.label(content.user), ` out for ${span(content.for_s)}`];
     case "Retract":
       return [author, ` retracted #${content.position}`];
     case "Purge":
@@ -189,6 +194,8 @@ function describeRule({ kind, value }: Rule): string {
       return value ? " named the circle's heir" : " named no heir";
     case "Locked":
       return value ? " locked the group down" : " lifted the lockdown";
+    case "Previewed":
+      return value ? " let links show the group's name, topic and size" : " let links show nothing of the group";
     case "Closed":
       return value ? " closed the group" : " opened the group again";
   }

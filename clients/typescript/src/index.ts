@@ -1,6 +1,7 @@
 export { archiveChannel, createChannel, listChannels, renameChannel } from "./client/channels.js";
 export { Client, type Options, type Recovered } from "./client/client.js";
 export type { Diagnosis, SourceReport } from "./client/diagnose.js";
+export { passFor } from "./client/door.js";
 export {
   Blocked,
   Declined,
@@ -57,6 +58,7 @@ export type {
 export { indexOf, type Numbering } from "./rules/positions.js";
 export type { Chain, Tenure } from "./verify/chain.js";
 export { type Finding, verifyEvidence } from "./verify/evidence.js";
+export type { Preview } from "./verify/preview.js";
 export { type Commit, withholds } from "./verify/slots.js";
 export type { Snapshot, StreamState, StreamView } from "./verify/snapshot.js";
 export type { Receipt } from "./verify/statement.js";

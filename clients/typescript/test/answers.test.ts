@@ -3,10 +3,12 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { hash } from "../src/rules/hashes.js";
 import { Chain } from "../src/verify/chain.js";
 import { verifyListing } from "../src/verify/listing.js";
 import { verifyOffers } from "../src/verify/offers.js";
 import { verifyOwn } from "../src/verify/own.js";
+import { verifyPreview } from "../src/verify/preview.js";
 import { verifySeal } from "../src/verify/seal.js";
 import type { Commit } from "../src/verify/slots.js";
 import { type StreamState, verifySnapshot } from "../src/verify/snapshot.js";
@@ -70,6 +72,10 @@ class Exchange {
       const { offers, next } = verifyOffers(this.chain, ask, frame);
       return { offers, next };
     }
+    if (frame.kind === "Verdicts" && frame.value.value.verdicts[0]?.kind === "Preview") {
+      const { name, topic, members } = verifyPreview(this.chain, ask, frame);
+      return { name, topic, members };
+    }
     if (operation.kind === "Own") return { own: verifyOwn(this.chain, ask, frame).own };
     if (operation.kind === "Seal") return { sealed: verifySeal(this.chain, ask, frame).seal !== null };
     if (operation.kind === "Heads") {
@@ -112,6 +118,12 @@ for (const vector of cases) {
   });
 }
 
+/** A relay may end a listing early. Then what is `proved` must be `honest` up to where it says that it ends. */
+function cutLike({ next }: Json, honest: Json): Json {
+  if (!next || !honest.rows) return honest;
+  return { ...honest, next, rows: honest.rows.filter(([key]: Json) => hash.mapPath(key) < next) };
+}
+
 test("a changed byte is a named lie, or changes nothing that is proved", async () => {
   const honest = cases.filter((vector: Json) => !vector.lie && vector.frames.length === 1);
   let refused = 0;
@@ -121,7 +133,7 @@ test("a changed byte is a named lie, or changes nothing that is proved", async (
       const changed = bytesToHex(bytes.map((byte, index) => (index === offset ? byte ^ 0xff : byte)));
       const proved = await new Exchange(vector).take(changed).then(shown, nameOf);
       if (typeof proved === "string") refused++;
-      else assert.deepEqual(proved, vector.verified[0], `${vector.name} at ${offset}`);
+      else assert.deepEqual(proved, cutLike(proved, vector.verified[0]), `${vector.name} at ${offset}`);
     }
   }
   assert.ok(refused > honest.length);

@@ -58,6 +58,8 @@ export class Stream {
       channels: ZERO,
       citation: 0n,
       extensions: ZERO,
+      timeouts: ZERO,
+      preview: ZERO,
     };
     this.tips = [{ group, stream: id, tree: Tree.EMPTY, previous: ZERO, roots, messages: 0n, tenure, time: 0 }];
   }

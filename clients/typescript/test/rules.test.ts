@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { readdirSync } from "node:fs";
 import { test } from "node:test";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { passFor } from "../src/client/door.js";
 import { messagesBefore, ofOthers, unreadRange } from "../src/client/inbox/rules.js";
 import { authorHash, entryDigest, entryHash } from "../src/rules/entry.js";
 import { hash } from "../src/rules/hashes.js";
@@ -241,6 +242,8 @@ inEachFormat(["histories", "upgrades"], async ({ group, records, streams }, same
       channels: ZERO,
       citation: 0n,
       extensions: ZERO,
+      timeouts: ZERO,
+      preview: ZERO,
     };
     const start = openTip(group, stream, {
       position: 0n,
@@ -266,7 +269,10 @@ inEachFormat(["histories", "upgrades"], async ({ group, records, streams }, same
 });
 
 test("links", () => {
-  const { link, text, pastes } = vectors("links");
+  const { link, text, passes, pastes } = vectors("links");
+  assert.equal(passFor(text, passes[0].link.pass.user, passes[0].link.pass.until), passes[0].text);
+  for (const pass of passes)
+    assert.deepEqual([parseLink(`<${pass.text}> is yours`), formatLink(pass.link)], [pass.link, pass.text]);
   assert.equal(formatLink(link), text);
   for (const paste of pastes) {
     assert.equal(

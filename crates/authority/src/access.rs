@@ -329,6 +329,7 @@ impl Grant {
             MapName::Roster => wrap(state.roster.prove_from(from, rows), Listing::Roster),
             MapName::Bans => wrap(state.bans.prove_from(from, rows), Listing::Bans),
             MapName::Invites => wrap(state.invites.prove_from(from, rows), Listing::Invites),
+            MapName::Timeouts => wrap(state.timeouts.prove_from(from, rows), Listing::Timeouts),
             MapName::Channels => {
                 wrap(state.channels.rows.prove_from(from, rows), Listing::Channels)
             }

@@ -299,9 +299,10 @@ impl LocalTenure {
         let (local, turn) = (self.clone(), self.turn_to_answer(&ask, home).await?);
         let answer = match ask.value.operation {
             Operation::Open(_) => self.open(ask, home, held).await,
-            Operation::Heads | Operation::Check { .. } | Operation::Homes => {
-                Box::pin(self.summary(ask, home)).await
-            }
+            Operation::Heads
+            | Operation::Check { .. }
+            | Operation::Homes
+            | Operation::Preview(_) => Box::pin(self.summary(ask, home)).await,
             Operation::HandOff { .. } => return Box::pin(handoff::order(self, ask, home)).await,
             _ => self.replica().clone().host.threads.history(self.read(ask, home, held)).await,
         };

@@ -75,7 +75,10 @@ impl LocalTenure {
     ) -> Answer<Option<AskTurn>> {
         let joins = match &ask.value.operation {
             Operation::Open(open) => &open.joins[..],
-            Operation::Heads | Operation::Check { .. } | Operation::Homes => &[],
+            Operation::Heads
+            | Operation::Check { .. }
+            | Operation::Homes
+            | Operation::Preview(_) => &[],
             _ => return Ok(None),
         };
         let user = ask.value.user;

@@ -166,7 +166,7 @@ impl LocalTenure {
         Ok(snapshot.chain(ticket.keep_with(tail)).boxed())
     }
 
-    /// One small statement: the heads of the user's streams for a spot check, or a link's homes.
+    /// One small statement: the heads of the user's streams for a spot check, a link's homes, or a preview.
     pub async fn summary(self, ask: Signed<Ask>, relay: Option<PublicKey>) -> Answer {
         let _ticket = self.replica().admission.admit(vec![Load::Replica])?;
         let (user, cut) = (ask.value.user, self.current().await?);
@@ -182,6 +182,16 @@ impl LocalTenure {
                 cut.group.tenure.chain.last(),
             );
             return Err(cut.verdict(claim.digest, Verdict::Homes { homes, last }));
+        }
+        if let Operation::Preview(admission) = ask.value.operation {
+            let claims = vec![admission.claim((self.id.group, self.id.group.stream(), user))];
+            let is_signed = self.replica().signatures.all_hold(self.id.group, claims).await;
+            let wide = cut.group.group_wide().filter(|_| is_signed).ok_or(Refusal::InviteInvalid);
+            let preview = wide.and_then(|it| it.preview((user, admission), cut.time));
+            let preview = preview.map_err(|refusal| cut.refuse(claim.digest, refusal))?;
+            let (heads, verdict) = (vec![preview.header.head()], Verdict::Preview(preview.into()));
+            let statement = cut.sign(Some(claim.digest), heads, vec![verdict]);
+            return Ok(one(self.stapled(Frame::Verdicts(statement).to_bytes())));
         }
         let grants = cut.grants_with(user, &ask.value.operation.channels());
         let heads = Vec::from_iter(grants.iter().map(Grant::head));

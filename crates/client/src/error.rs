@@ -278,6 +278,9 @@ fn after_refusal(refusal: Refusal) -> &'static str {
         NeedsPhrase => "restore this device from the phrase, and give it",
         Locked => "try again when a moderator has lifted that",
         Inherited => "try again when that time has passed",
+        TimedOut(_) => "you can still read, retract and leave until it ends",
+        PassInvalid => "get a new one from whoever gave it",
+        NoPreview => "join to see it",
         HandoffUnderWay => "try again when it has ended",
         Later(_) => "upgrade this program to see it",
     }

@@ -106,6 +106,10 @@ pub fn content_json(content: &Content) -> (&'static str, Value) {
         Content::RateInvite { key, per_minute } => {
             ("rate_invite", json!({ "invite": key, "per_minute": per_minute }))
         }
+        Content::KeepInvite { key, is_lasting } => {
+            ("keep_invite", json!({ "invite": key, "lasting": is_lasting }))
+        }
+        Content::Timeout { user, for_s } => ("timeout", json!({ "user": user, "for_s": for_s })),
         Content::Retract { position, .. } => ("retract", json!({ "target": position })),
         Content::Purge { ranges } => ("purge", json!({ "ranges": ranges })),
         Content::Missing { ranges } => ("missing", json!({ "ranges": ranges })),
@@ -173,6 +177,7 @@ fn setting_json(setting: &Setting) -> Value {
         Setting::Rule(Rule::Guarded(is_on)) => ("guarded", json!(is_on)),
         Setting::Rule(Rule::Heir(user)) => ("heir", json!(user)),
         Setting::Rule(Rule::Locked(is_on)) => ("locked", json!(is_on)),
+        Setting::Rule(Rule::Previewed(is_on)) => ("preview", json!(is_on)),
         Setting::Rule(Rule::Closed(is_on)) => ("closed", json!(is_on)),
         Setting::Key { name, value } => {
             return json!({ "setting": "key", "key": name, "value": value.as_deref().map(bytes_json) });
@@ -191,6 +196,7 @@ pub fn mentioned(commit: &Commit) -> impl Iterator<Item = PublicKey> {
         | Content::Kick { user }
         | Content::Ban { user }
         | Content::Unban { user }
+        | Content::Timeout { user, .. }
         | Content::SetRole { user, .. }
         | Content::PassOwnership { user, .. } => [Some(entry.author), Some(*user)],
         Content::Join { profile, .. } if !profile.name.is_empty() => [None, None],
@@ -325,6 +331,18 @@ impl Names {
             Content::RateInvite { key, per_minute } => {
                 let most = per_minute.map_or("any number".into(), |most| most.to_string());
                 format!("let the invite {} admit {most} a minute", short(key))
+            }
+            Content::KeepInvite { key, is_lasting: true } => {
+                format!("made the invite {} the group's own", short(key))
+            }
+            Content::KeepInvite { key, .. } => {
+                format!("gave the invite {} back to its maker", short(key))
+            }
+            Content::Timeout { user, for_s: 0 } => {
+                format!("lifted the timeout of {}", self.of(user))
+            }
+            Content::Timeout { user, for_s } => {
+                format!("timed {} out for {}", self.of(user), span(*for_s))
             }
             Content::Retract { position, .. } => format!("retracted their text at {position}"),
             Content::Purge { ranges } => format!("purged the messages at {}", list_ranges(ranges)),

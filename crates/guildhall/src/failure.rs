@@ -86,7 +86,10 @@ impl From<Error> for Failure {
         let failure = |kind| Self::new(kind, cause).next(next);
         match error {
             Error::Unreachable { .. } | Error::Busy { .. } => failure(Kind::Unreachable),
-            Error::InviteInvalid => failure(Kind::InviteNotValid),
+            Error::InviteInvalid | Error::Refused(Refusal::PassInvalid) => failure(Kind::InviteNotValid),
+            Error::Refused(Refusal::TimedOut(until)) => {
+                Self::new(Kind::Refused, format_args!("{cause} until {}", crate::output::timestamp(until))).next(next)
+            }
             Error::Lied { .. } | Error::Disputed { .. } | Error::AuditFailed { .. } => {
                 failure(Kind::ServerLied)
             }

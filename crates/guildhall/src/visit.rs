@@ -183,6 +183,7 @@ impl Visit {
                 }
                 Rows::Bans(rows) => rows.iter().for_each(|(key, _)| search.offer(*key, "")),
                 Rows::Invites(rows) => rows.iter().for_each(|(key, _)| search.offer(*key, "")),
+                Rows::Timeouts(rows) => rows.iter().for_each(|(key, _)| search.offer(*key, "")),
                 Rows::Channels(_) => {}
             }
         }

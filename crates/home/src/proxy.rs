@@ -330,9 +330,10 @@ impl Home {
                 let tail = self.clone().unless_branch_is_left((id.group, record), tail);
                 Ok(one(answer).chain(ticket.keep_with(tail)).boxed())
             }
-            Operation::Heads | Operation::Check { .. } | Operation::Homes => {
-                pass(Class::Check(user), None).await.map(respond)
-            }
+            Operation::Heads
+            | Operation::Check { .. }
+            | Operation::Homes
+            | Operation::Preview(_) => pass(Class::Check(user), None).await.map(respond),
             Operation::HandOff { .. } => pass(Class::Control, None).await.map(respond),
             Operation::Read(_)
             | Operation::Members { .. }

@@ -200,6 +200,12 @@ impl<'a> StreamModel<'a> {
             state.moderate(position, slot);
             self.citations.extend(slot.cited.map(|cited| (position, cited)));
             match slot.fact {
+                Fact::Timeout(user, for_s) => self
+                    .rights
+                    .timeouts
+                    .entry(user)
+                    .or_default()
+                    .push((position, slot.time + for_s)),
                 Fact::Close(user) if state.has_only(user) => self.closings.push((user, position)),
                 Fact::Remove(user) | Fact::Ban(user)
                     if !state.spares_circles(slot.author, user) =>

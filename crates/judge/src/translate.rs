@@ -74,6 +74,7 @@ fn set(users: &mut impl Numbering, setting: &protocol::Setting, cover: Option<Co
             Rule::Guarded(is_on) => Setting::Guarded(is_on),
             Rule::Closed(is_on) => Setting::Closed(is_on),
             Rule::Locked(is_on) => Setting::Locked(is_on),
+            Rule::Previewed(is_on) => Setting::Previewed(is_on),
             Rule::Heir(user) => return Fact::Heir(user.map(|user| users.number(&user))),
         },
     })
@@ -115,6 +116,7 @@ fn content_fact(users: &mut impl Numbering, stream: StreamId, entry: Option<&Ent
             Fact::Join {
                 user,
                 invite: digest(&invite.0),
+                pass: annex.pass,
                 profile: stated(users, user, profile, last),
             }
         }
@@ -152,6 +154,8 @@ fn content_fact(users: &mut impl Numbering, stream: StreamId, entry: Option<&Ent
         Content::Set(given) => set(users, given, first),
         Content::PauseInvite { key, is_paused } => Fact::PauseInvite(digest(&key.0), *is_paused),
         Content::RateInvite { key, per_minute } => Fact::RateInvite(digest(&key.0), *per_minute),
+        Content::KeepInvite { key, is_lasting } => Fact::KeepInvite(digest(&key.0), *is_lasting),
+        Content::Timeout { user, for_s } => Fact::Timeout(users.number(user), *for_s),
         Content::Invite { key, terms } => {
             let tie = entry.tie().filter(|_| entry.version >= protocol::FORMAT_4);
             let tags = tie.map(|first| [protocol::invite_tag(key), first]);
@@ -214,6 +218,8 @@ pub fn slot(users: &mut impl Numbering, commit: &Commit) -> Slot {
             | Fact::SetProfile(..)
             | Fact::Remove(_)
             | Fact::Ban(_)
+            | Fact::Timeout(..)
+            | Fact::KeepInvite(..)
     );
     Slot {
         id: digest(&commit.id().0),
@@ -287,15 +293,32 @@ fn settings(settings: &protocol::Settings) -> fold::Settings {
         extensions: _,
         namings,
         rules:
-            protocol::Rules { read_only, slow_s, no_circles, guarded, heir, closed: is_closed, locked },
+            protocol::Rules {
+                read_only,
+                slow_s,
+                no_circles,
+                guarded,
+                heir,
+                closed: is_closed,
+                locked,
+                previewed,
+            },
     } = *settings;
     let keys = keys.iter().map(|(name, value)| (text(name), text(value))).collect();
     let [of_name, of_topic] = namings.map(|naming| naming.map(|it| it.cover));
     let (name, topic) = (covered(name, of_name), covered(topic, of_topic));
     let closed = closed.map(|closing| (closing.user.0, closing.time));
     let heir = heir.map(|user| user.0);
-    let rules =
-        fold::Rules { read_only, slow_s, no_circles, guarded, heir, closed: is_closed, locked };
+    let rules = fold::Rules {
+        read_only,
+        slow_s,
+        no_circles,
+        guarded,
+        heir,
+        closed: is_closed,
+        locked,
+        previewed,
+    };
     fold::Settings {
         name,
         topic,
@@ -326,6 +349,7 @@ pub fn view(reader: &PublicKey, number: StreamNumber, stream: &VerifiedStream) -
             bans: digest(&roots.bans.0),
             invites: digest(&roots.invites.0),
             channels: digest(&roots.channels.0),
+            timeouts: digest(&roots.timeouts.0),
         },
     }
 }

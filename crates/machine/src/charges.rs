@@ -120,6 +120,8 @@ pub fn removes(content: &Content) -> bool {
             | Content::Revoke { .. }
             | Content::Channel(ChannelChange::Archive { is_archived: true, .. })
             | Content::Decline
+            | Content::Timeout { for_s: 1.., .. }
+            | Content::KeepInvite { is_lasting: false, .. }
             | Content::PauseInvite { is_paused: true, .. }
             | Content::RateInvite { per_minute: Some(_), .. }
             | Content::Set(Setting::Rule(
@@ -128,6 +130,7 @@ pub fn removes(content: &Content) -> bool {
                     | Rule::NoCircles(true)
                     | Rule::Closed(true)
                     | Rule::Locked(true)
+                    | Rule::Previewed(false)
             ))
             | Content::Retract { .. }
             | Content::Purge { .. }

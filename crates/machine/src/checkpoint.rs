@@ -304,11 +304,7 @@ fn load_stream(
     saved.state.names.former = fold(former).collect();
     saved.state.names.awaited = fold(awaited).collect();
     saved.state.meters = OrdMap::from_iter(fold(meters)).into();
-    if !store.lengths(listed, 0..1).is_empty()
-        || !store.lengths(seconds::second(listed), 0..1).is_empty()
-    {
-        saved.state.channels = channels::load(store, listed)?;
-    }
+    channels::load(store, listed, &mut saved.state)?;
     saved.purged = fold(purged).collect();
     restore(archive, tenure, (saved, format), (retries, time))
 }

@@ -69,13 +69,14 @@ impl View {
                     meters,
                     makers,
                     channels,
+                    timeouts,
                 } = stream.state();
                 let of = format!("{name:?} in {of}");
                 add(&of, &[("tip", stream.tip()), ("head", stream.head()), ("settings", settings)]);
                 add(&of, &[("roster", &stored(roster)), ("bans", &stored(bans))]);
                 add(&of, &[("invites", &stored(invites)), ("turns", &stored(turns))]);
                 add(&of, &[("names", names), ("meters", meters), ("makers", &stored(makers))]);
-                add(&of, &[("channels", &stored(channels))]);
+                add(&of, &[("channels", &stored(channels)), ("timeouts", &stored(timeouts))]);
                 add(&of, &[("expired", &stream.expired()), ("owed", &stream.owed)]);
                 add(
                     &of,

@@ -141,6 +141,7 @@ pub struct Folded(
     Meters,
     (Vec<Retry>, Leaves, Makers),
     guildhall_protocol::Channels,
+    MerkleMap<Time>,
 );
 
 impl Folded {
@@ -159,6 +160,7 @@ impl Folded {
                 stream.state().makers.clone(),
             ),
             stream.state().channels.clone(),
+            stream.state().timeouts.clone(),
         )
     }
 
@@ -184,11 +186,13 @@ impl Folded {
             meters,
             (rows, leaves, makers),
             channels,
+            timeouts,
         ) = self;
         let mut saved = SavedStream { purged, warrants, unread, ..saved };
         (saved.state.turns, saved.state.names) = (turns, names);
         saved.state.names.index(saved.state.roster.iter());
         (saved.state.meters, saved.state.channels) = (meters, channels);
+        saved.state.timeouts = timeouts;
         let mut retries = Retries::default();
         retries.extend(rows, time);
         (retries.leaves, saved.state.makers) = (leaves, makers);

@@ -378,6 +378,7 @@ impl Sequencer<'_> {
         }
         if let Some(wide) = self.group.group_wide().map(|it| it.state()) {
             let role = || wide.roster.get(&entry.author).map(|member| member.role);
+            wide.check_timeout(&entry.author, &entry.content, self.time)?;
             wide.settings.rules.allow_in_circle(&entry.content, role)?;
         }
         let needs_offer = match entry.content {

@@ -3,8 +3,9 @@
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::ending::{Growing, extended};
-use crate::{Cover, Entry, Extensions, FORMAT_3, Signer};
+use crate::ending::extended;
+use crate::extensions::Present;
+use crate::{Cover, Entry, Extensions, FORMAT_3, Signer, Time};
 
 /// Signed with the content, and encoded after it. Earlier formats have none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,20 +22,42 @@ pub struct Annex {
     /// What later releases add.
     #[serde(default, skip_serializing_if = "Extensions::is_empty")]
     pub extensions: Extensions,
+    /// In a join, from format 4 on: see [`crate::Admission::pass`].
+    #[serde(default)]
+    pub pass: Option<Time>,
 }
 
 #[derive(Deserialize)]
 #[serde(transparent)]
 struct Covers(#[serde(deserialize_with = "crate::bounded::list::<2, _, _>")] Vec<Option<Cover>>);
 
+/// An [`Ending`](crate::Ending) of the turn, with one more case for a pass.
+#[derive(Serialize, Deserialize)]
+enum TurnEnding {
+    Absent,
+    Present(u32),
+    Extended(Option<u32>, Present),
+    Pass(Option<u32>, Time, Extensions),
+}
+
 impl Annex {
-    fn packed(&self) -> (Growing<u32>, &[Option<Cover>], &Signer) {
-        (Growing::of(self.turn, &self.extensions), &self.covers, &self.signer)
+    fn packed(&self) -> (TurnEnding, &[Option<Cover>], &Signer) {
+        let ending = match (self.turn, self.pass, self.extensions.present()) {
+            (turn, Some(until), _) => TurnEnding::Pass(turn, until, self.extensions.clone()),
+            (turn, None, Some(added)) => TurnEnding::Extended(turn, added),
+            (turn, None, None) => turn.map_or(TurnEnding::Absent, TurnEnding::Present),
+        };
+        (ending, &self.covers, &self.signer)
     }
 
-    fn unpacked((turn, Covers(covers), signer): (Growing<u32>, Covers, Signer)) -> Self {
-        let (turn, extensions) = turn.parts();
-        Self { turn, covers, signer, extensions }
+    fn unpacked((ending, Covers(covers), signer): (TurnEnding, Covers, Signer)) -> Self {
+        let (turn, pass, extensions) = match ending {
+            TurnEnding::Absent => (None, None, Extensions::NONE),
+            TurnEnding::Present(turn) => (Some(turn), None, Extensions::NONE),
+            TurnEnding::Extended(turn, added) => (turn, None, added.0),
+            TurnEnding::Pass(turn, until, extensions) => (turn, Some(until), extensions),
+        };
+        Self { turn, covers, signer, extensions, pass }
     }
 }
 

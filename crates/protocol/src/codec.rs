@@ -138,6 +138,8 @@ pub enum Tag {
     HomeProof = 102,
     /// Only a user computes it.
     NamerSeed = 103,
+    Pass = 110,
+    Preview = 111,
     Vouch = 50,
     VouchLeaf = 51,
     VouchNode = 52,

@@ -158,6 +158,10 @@ impl State {
             Content::RateInvite { key, per_minute } => {
                 self.invites.update(key, |invite| invite.gate.per_minute = *per_minute)
             }
+            Content::KeepInvite { key, is_lasting } => {
+                self.invites.update(key, |invite| invite.gate.is_lasting = *is_lasting)
+            }
+            &Content::Timeout { user, for_s } => self.time_out(user, for_s, (position, time)),
             // It ends their invites and offers, as a removal would.
             Content::Close(closing) => {
                 self.roster.update(&closing.user, |member| member.demoted = Some(position))

@@ -27,7 +27,7 @@ pub enum Content {
     Message { content_type: String, body: Bytes },
     /// Position 0 of a stream. The author becomes its owner.
     Create { name: String, history: Policy, profile: Profile },
-    /// Admits the author. `proof` is the invite's signature over group, stream and author.
+    /// Admits the author. `proof` is that of an [`Admission`](crate::Admission).
     Join { invite: PublicKey, proof: Signature, profile: Profile },
     /// Format 1 only: a circle's moderator admits a member of the group, unasked.
     Add { user: PublicKey },
@@ -112,6 +112,12 @@ pub enum Content {
     Rehome { user: PublicKey, recovery: PublicKey, residence: Box<crate::Residence> },
     /// Of a later release. A reader links it, and the fold refuses it.
     Later(crate::Extension),
+    /// A moderator silences someone of lower rank in all the group's streams, for so many seconds from
+    /// this commit. 0 lifts that. It works on non-members too. Group-wide stream only.
+    Timeout { user: PublicKey, for_s: u32 },
+    /// The owner makes an invite the group's own, which [lasts](crate::Gate::is_lasting) whatever
+    /// becomes of its maker, or undoes that. Group-wide stream only.
+    KeepInvite { key: PublicKey, is_lasting: bool },
 }
 
 /// The part of an entry's kind that its commit id shows even after a purge.
@@ -244,13 +250,8 @@ impl Content {
         joiner: PublicKey,
         profile: Profile,
     ) -> Self {
-        let proof = invite.sign_digest(&admission(group, stream, joiner));
-        Self::Join { invite: invite.public(), proof, profile }
+        crate::Admission::sign(invite, (group, stream, joiner), None).join(profile)
     }
-}
-
-fn admission(group: GroupId, stream: StreamId, joiner: PublicKey) -> Hash {
-    hash(Tag::Admission, &(group, stream, joiner))
 }
 
 /// A signed entry. Its group and stream are signed too, but travel beside it.
@@ -435,8 +436,8 @@ impl Entry {
         hashes: &EntryHashes,
     ) -> impl Iterator<Item = Claim> + use<> {
         let inner = match &self.content {
-            &Content::Join { invite: key, proof: signature, .. } => {
-                Some(Claim { key, digest: admission(group, stream, self.author), signature })
+            Content::Join { .. } => {
+                self.admission().map(|it| it.claim((group, stream, self.author)))
             }
             // Later it may be a recovery key's, which the chain knows and checks.
             Content::PassOwnership { record: Some(record), .. } if self.version < FORMAT_3 => {

@@ -4,8 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::channel::Citation;
 use crate::{
-    Authorship, Class, Content, Counter, Entry, Hash, Invite, NewOwner, Numbering, Positions,
-    Profile, PublicKey, Refusal, Role, Rule, Setting, Settings, State, Tenure, Time, Tip,
+    Admission, Authorship, Class, Content, Counter, Entry, Hash, Invite, NewOwner, Numbering,
+    Positions, Profile, PublicKey, Refusal, Role, Rule, Setting, Settings, State, Tenure, Time,
+    Tip,
 };
 
 /// What stays known of a slot after a purge. See [`Content::cites`].
@@ -51,10 +52,12 @@ impl Content {
             Self::Message { .. } | Self::Leave | Self::Retract { .. } => Role::Member,
             _ if self.changes_profile() => Role::Member,
             Self::Set(Setting::Key { .. }) if keys_open => Role::Member,
-            Self::SetRole { .. } | Self::PassOwnership { .. } => Role::Owner,
-            Self::Set(Setting::Rule(Rule::Guarded(_) | Rule::Heir(_) | Rule::Closed(_))) => {
+            Self::SetRole { .. } | Self::PassOwnership { .. } | Self::KeepInvite { .. } => {
                 Role::Owner
             }
+            Self::Set(Setting::Rule(
+                Rule::Guarded(_) | Rule::Heir(_) | Rule::Closed(_) | Rule::Previewed(_),
+            )) => Role::Owner,
             _ => Role::Moderator,
         }
     }
@@ -159,7 +162,7 @@ impl State {
     }
 
     /// [`Self::fold`] for a message whose form has been checked: while the rules let all
-    /// post, any member may write one, and it changes nothing.
+    /// post, any member with no timeout may write one, and it changes nothing.
     pub(crate) fn fold_message(
         &self,
         Authorship { version, author, keys }: Authorship,
@@ -234,16 +237,10 @@ impl State {
                 require(is_own, Refusal::StaleChain)?;
                 profile_fits(profile)
             }
-            Content::Join { invite, profile, .. } => {
+            &Content::Join { invite, proof, ref profile } => {
                 require(self.role(&entry.author).is_none(), Refusal::AlreadyMember)?;
-                let invite = self.live_invite(invite, place.time);
-                let invite = invite.filter(|it| !it.is_offer()).ok_or(Refusal::InviteInvalid)?;
-                require(
-                    self.bans.get(&entry.author).is_none(),
-                    place.told(entry, Refusal::Banned),
-                )?;
-                self.settings.rules.allow(&entry.content, Role::Member)?;
-                require(!invite.gate.is_paused, place.told(entry, Refusal::InvitePaused))?;
+                let joiner = (entry.author, Admission { invite, proof, pass: entry.annex.pass });
+                self.check_admission(joiner, place.time, |it| place.told(entry, it))?;
                 // Last, or the refusal would tell a stranger that the circle exists.
                 profile_fits(profile)
             }
@@ -268,6 +265,7 @@ impl State {
                     Refusal::NotAllowed,
                 )?;
                 self.authorize_member(entry, role, place)?;
+                self.check_timeout(&entry.author, &entry.content, place.time)?;
                 self.settings.rules.allow(&entry.content, role)
             }
         }
@@ -311,13 +309,19 @@ impl State {
             Content::Invite { terms, .. } => require(terms.uses != Some(0), Misplaced),
             Content::Revoke { key } => require(self.invites.get(key).is_some(), NoSuchTarget),
             Content::PauseInvite { key, .. } => is_link(key),
+            Content::KeepInvite { key, .. } => require(group_wide, Misplaced).and(is_link(key)),
+            Content::Timeout { user, for_s } => {
+                require(group_wide, Misplaced)?;
+                outranks(user)?;
+                self.allow_timeout(user, *for_s, place.time)
+            }
             Content::RateInvite { key, per_minute } => {
                 require(*per_minute != Some(0), Misplaced).and(is_link(key))
             }
             Content::Set(Setting::Rule(Rule::NoCircles(_) | Rule::Closed(_))) => {
                 require(group_wide, Misplaced)
             }
-            Content::Set(Setting::Rule(Rule::Locked(_))) => {
+            Content::Set(Setting::Rule(Rule::Locked(_) | Rule::Previewed(_))) => {
                 require(group_wide && self.settings.format >= crate::FORMAT_4, Misplaced)
             }
             Content::Set(Setting::Rule(Rule::Heir(heir))) => {

@@ -32,6 +32,7 @@ impl Content {
             Self::Channel(_) | Self::BeginChannel(_) => crate::FORMAT_4..=FORMAT_VERSION,
             Self::Rehome { .. } => crate::FORMAT_4..=FORMAT_VERSION,
             Self::Later(_) | Self::Set(Setting::Later(_)) => crate::FORMAT_4..=FORMAT_VERSION,
+            Self::Timeout { .. } | Self::KeepInvite { .. } => crate::FORMAT_4..=FORMAT_VERSION,
             Self::Add { .. } => FORMAT_1..=FORMAT_1,
             _ => FORMAT_1..=FORMAT_VERSION,
         }
@@ -59,6 +60,7 @@ impl Content {
                 label(name) && value.as_ref().is_none_or(|value| value.len() <= VALUE_BYTES_MAX)
             }
             Self::Set(Setting::Rule(crate::Rule::SlowS(seconds))) => *seconds <= SLOW_S_MAX,
+            Self::Timeout { for_s, .. } => *for_s <= TIMEOUT_S_MAX,
             Self::Purge { ranges } => ranges.len() <= PURGE_RANGES_MAX,
             Self::Missing { ranges } => ranges.len() <= MISSING_RANGES_MAX,
             _ => true,
@@ -83,6 +85,7 @@ impl Entry {
         require(self.annex.turn.is_some() || !takes_turn, Refusal::Misplaced)?;
         require(self.covers_fit() && self.signer_fits(), Refusal::Misplaced)?;
         self.content.check_size_in(self.version)?;
-        crate::request::check_deadline(self.deadline, time)
+        crate::request::check_deadline(self.deadline, time)?;
+        self.check_pass()
     }
 }

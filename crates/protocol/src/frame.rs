@@ -413,6 +413,8 @@ pub enum Verdict {
     Overloaded,
     /// Of a later release. One that may be passed over goes before all others.
     Later(Extension),
+    /// The answer to [`crate::Operation::Preview`], under the statement's one head.
+    Preview(Box<crate::Preview>),
 }
 
 /// A place in a circle, which the member can accept or decline.
@@ -596,6 +598,7 @@ pub enum Listing {
     Bans(MapProof<u64>),
     Invites(MapProof<Invite>),
     Channels(MapProof<crate::Channel>),
+    Timeouts(MapProof<Time>),
 }
 
 /// The next commits of a stream, under a head that is signed once for all readers. A withheld

@@ -9,11 +9,12 @@ use serde::{Deserialize, Serialize};
 use crate::codec::decode_prefix;
 use crate::limits::{ADDRESS_BYTES_MAX, ADDRESSES_MAX, ENTRIES_MAX, HINTS_MAX};
 use crate::{
-    DecodeError, GroupId, Hash, PublicKey, SecretKey, StreamId, Tag, bounded, encode, hash,
+    DecodeError, GroupId, Hash, Pass, PublicKey, SecretKey, StreamId, Tag, bounded, encode, hash,
 };
 
-/// The versions of invite links, which outlive releases: each adds one field at the end.
-const LINK_VERSIONS: [u8; 3] = [1, 2, 3];
+/// The versions of invite links, which outlive releases: the second and third each add one field at the
+/// end, and the fourth is a pass.
+const LINK_VERSIONS: [u8; 4] = [1, 2, 3, 4];
 const SCHEME: &str = "guildhall:";
 const CHECK_BYTES: usize = 4;
 const LINK_BYTES_MAX: usize = 64 << 10;
@@ -89,6 +90,9 @@ pub struct InviteLink {
     /// is asked for nothing else. Only a link with `last` has one.
     #[serde(default)]
     pub web: Option<String>,
+    /// In place of `invites`. See [`Self::pass_for`].
+    #[serde(default)]
+    pub pass: Option<Pass>,
 }
 
 /// Text that is not an invite link or a server's address.
@@ -129,12 +133,14 @@ fn other_version(digits: &str) -> Option<u8> {
 
 impl InviteLink {
     fn digits(&self) -> String {
-        let Self { group, tenure, hints, invites, last, web } = self;
-        let web = last.and(web.as_ref());
-        let version = LINK_VERSIONS[usize::from(last.is_some()) + usize::from(web.is_some())];
-        let mut bytes = encode(&(version, group, tenure, hints, invites));
-        bytes.extend(last.iter().flat_map(|last| last.0));
-        bytes.extend(web.iter().flat_map(encode));
+        let Self { group, tenure, hints, invites, last, web, pass } = self;
+        let start = (group, tenure, hints, invites);
+        let mut bytes = match (last, web, pass) {
+            (.., Some(pass)) => encode(&(4_u8, (group, tenure, hints), last, web, pass)),
+            (None, ..) => encode(&(1_u8, start)),
+            (Some(last), None, _) => encode(&(2_u8, start, last)),
+            (Some(last), Some(web), _) => encode(&(3_u8, start, last, web)),
+        };
         bytes.extend(check(&bytes));
         BASE64URL_NOPAD.encode(&bytes)
     }
@@ -143,6 +149,18 @@ impl InviteLink {
     fn at_start(bytes: &[u8]) -> Option<Self> {
         let room = &mut { usize::MAX };
         let (&version, body) = bytes.split_first()?;
+        if version == 4 {
+            let ((group, tenure, hints, last, web, pass), _) = decode_prefix(body, room).ok()?;
+            return Some(Self {
+                group,
+                tenure,
+                hints,
+                invites: Vec::new(),
+                last,
+                web,
+                pass: Some(pass),
+            });
+        }
         let ((group, tenure, hints, invites), last, web) = match version {
             1 => decode_prefix(body, room).map(|(start, _)| (start, None, None)),
             2 => decode_prefix(body, room).map(|((start, last), _)| (start, Some(last), None)),
@@ -150,7 +168,7 @@ impl InviteLink {
                 .map(|((start, last, web), _)| (start, Some(last), Some(web))),
         }
         .ok()?;
-        Some(Self { group, tenure, hints, invites, last, web })
+        Some(Self { group, tenure, hints, invites, last, web, pass: None })
     }
 }
 

@@ -46,9 +46,12 @@ pub struct Refold<'a> {
 }
 
 impl Refold<'_> {
-    /// Whether the next message can be judged by its author alone.
-    pub fn lets_all_post(&self) -> bool {
-        self.ledger.state.settings.rules.let_all_post() && !self.ledger.tip.stream().is_channel()
+    /// Whether the next message can be judged by its `author` alone.
+    pub fn lets_post(&self, author: &crate::PublicKey) -> bool {
+        let Ledger { tip, state, .. } = &*self.ledger;
+        state.settings.rules.let_all_post()
+            && !tip.stream().is_channel()
+            && state.timeout(author) == 0
     }
 
     /// Takes such a message, which need not be decoded. See [`Slot::bare_message_author`].
@@ -68,7 +71,7 @@ impl Refold<'_> {
     pub fn slot(&mut self, slot: &Slot, cited: Option<Facts>) -> Result<(), ReplayError> {
         match slot {
             Slot::Full { entry, .. }
-                if entry.content.class() == Class::Message && self.lets_all_post() =>
+                if entry.content.class() == Class::Message && self.lets_post(&entry.author) =>
             {
                 return self.message(Authorship {
                     version: entry.version,
@@ -354,7 +357,10 @@ impl Ledger {
         )?;
         // The fold makes the new settings before it drops the old, so the addresses differ.
         let unchanged = settings == Arc::as_ptr(&self.state.settings);
-        let settings = if unchanged { old.settings } else { self.state.settings.digest() };
+        let settings = match unchanged {
+            true => (old.settings, old.preview),
+            false => (self.state.settings.digest(), self.state.settings.preview_root()),
+        };
         Ok(Roots { citation: citation.map_or(0, |it| it.size), ..self.state.roots_with(settings) })
     }
 }

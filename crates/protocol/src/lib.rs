@@ -5,6 +5,7 @@
 //! - What is sent: [`Request`] and [`Frame`]. A frame is only a claim.
 //! - What a reader may believe: the types in [`verify`], which only its checks can make.
 
+mod admission;
 mod amendment;
 mod annex;
 mod binding;
@@ -54,6 +55,7 @@ mod phrase;
 mod placed;
 mod policy;
 mod positions;
+mod preview;
 mod refusal;
 mod request;
 mod residence;
@@ -69,6 +71,7 @@ mod state;
 mod text;
 mod tick;
 mod ties;
+mod timeouts;
 mod tip;
 pub mod tree;
 mod turns;
@@ -78,6 +81,7 @@ mod vouch;
 mod warrant;
 mod window;
 
+pub use admission::{Admission, Pass, PassProof};
 pub use amendment::{Amendment, Provision, Provisions, STANDING_CHARTER_VERSION};
 pub use annex::Annex;
 pub use binding::{Binding, HomeProof};
@@ -136,6 +140,7 @@ pub use phrase::{Phrase, PhraseError};
 pub use placed::{Indexed, Placed};
 pub use policy::{Block, Blocked, Quota};
 pub use positions::{Numbering, index_of, loss_of};
+pub use preview::Preview;
 pub use refusal::Refusal;
 pub use request::{
     Ask, CopyChoice, Lookup, MapName, Nonce, Open, Operation, Registration, Relayed, Request,

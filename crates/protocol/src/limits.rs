@@ -12,6 +12,12 @@ pub const MESSAGE_BYTES_MAX: usize = 60 << 10;
 pub const FORMAT_1_MESSAGE_BYTES_MAX: usize = 32 << 10;
 /// How long an offer of a place in a circle stands: 30 days.
 pub const OFFER_S: u32 = 30 * 24 * 3600;
+/// How long before its end a pass can be used: 30 days.
+pub const PASS_S_MAX: u32 = 30 * 24 * 3600;
+/// The longest timeout: 30 days.
+pub const TIMEOUT_S_MAX: u32 = 30 * 24 * 3600;
+/// Timeouts that run at once in one group.
+pub const TIMEOUTS_MAX: u64 = 16_384;
 /// How long a circle is [kept for](crate::State::kept_for) one who is out of the group: 30 days.
 pub const DORMANT_S: u32 = 30 * 24 * 3600;
 /// A content type, a member's or server's name, a handle, or an application key.

@@ -1,4 +1,4 @@
-//! Counts what has a rate: posts in slow mode, joins by an invite, and moderators' purges of old history.
+//! Counts what has a rate: posts in slow mode, joins by an invite or a pass, and moderators' purges of old history.
 //!
 //! No root covers the counts, and nobody can list them. A withheld slot does not show its author, so
 //! two servers that copied one history at different times may count differently: see [`Counter`].
@@ -34,6 +34,8 @@ pub enum Meter {
     Changes(PublicKey, u32),
     /// Runs while an auditor cannot tell when the period of a moderator's [`Self::OldPurges`] began.
     UnknownDay(PublicKey),
+    /// Runs from the use of a pass, which this stands for, through its last second.
+    Pass(crate::Hash, Time),
 }
 
 impl Meter {
@@ -41,11 +43,13 @@ impl Meter {
         matches!(self, Self::Posts(_, ..=SLOW_S_MAX) | Self::Changes(_, ..=SLOW_S_MAX))
     }
 
-    fn period_s(self) -> u32 {
+    /// That of a period which begins at `start`.
+    fn end(self, start: Time) -> Time {
         match self {
-            Self::Posts(_, slow_s) | Self::Changes(_, slow_s) => slow_s,
-            Self::Joins(_) => 60,
-            Self::OldPurges(_) | Self::UnknownDay(_) => 24 * 3600,
+            Self::Posts(_, slow_s) | Self::Changes(_, slow_s) => start.saturating_add(slow_s),
+            Self::Joins(_) => start.saturating_add(60),
+            Self::OldPurges(_) | Self::UnknownDay(_) => start.saturating_add(24 * 3600),
+            Self::Pass(_, until) => until.saturating_add(1),
         }
     }
 }
@@ -87,8 +91,8 @@ impl Meters {
 
     /// Takes on one of another server's [`Self::waits`], which began by the time `latest`.
     pub fn inherit(&mut self, (meter, end): (Meter, Time), latest: Time) {
-        let began = end.saturating_sub(meter.period_s()).min(latest);
-        let last_second = began.saturating_add(meter.period_s()).saturating_sub(1);
+        let began = end.saturating_sub(meter.end(0)).min(latest);
+        let last_second = meter.end(began).saturating_sub(1);
         if meter.is_wait() && !self.is_running(meter, last_second) {
             self.restart(meter, 1, began);
         }
@@ -103,7 +107,7 @@ impl Meters {
         now: Time,
     ) -> Result<(), u32> {
         let running = self.rows.get(&meter).copied().filter(|(end, _)| now < *end);
-        let (end, used) = running.unwrap_or((now.saturating_add(meter.period_s()), 0));
+        let (end, used) = running.unwrap_or((meter.end(now), 0));
         let used = used.checked_add(count).filter(|used| *used <= most).ok_or(end - now)?;
         self.forget(now);
         self.rows.insert(meter, (end, used));
@@ -122,7 +126,7 @@ impl Meters {
 
     /// Begins a period with `count`, in place of any that is running.
     pub(crate) fn restart(&mut self, meter: Meter, count: u32, now: Time) {
-        let end = now.saturating_add(meter.period_s());
+        let end = meter.end(now);
         if let Some((old, _)) = self.rows.insert(meter, (end, count)) {
             self.ends.remove(&(old, meter));
         }

@@ -27,7 +27,7 @@ pub enum Refusal {
     NoSuchTarget,
     /// The entry breaks a size limit.
     #[error(
-        "it would pass a limit on size, or on the number of channels, circles, bans, invites or keys"
+        "it would pass a limit on size, or on the number of channels, circles, bans, invites, timeouts or keys"
     )]
     TooLarge,
     /// The entry makes no sense in this stream or at this position.
@@ -112,6 +112,17 @@ pub enum Refusal {
     /// Of a later release. It is final unless its tag is critical.
     #[error("a reason that this program does not know")]
     Later(crate::ShortExtension<8>),
+    /// See [`crate::Content::Timeout`]. It ends at this time.
+    #[error("a moderator has timed you out")]
+    TimedOut(crate::Time),
+    /// See [`crate::Admission::pass`].
+    #[error(
+        "the pass is not valid: it is for another key, is used, has expired, or ends over 30 days from now"
+    )]
+    PassInvalid,
+    /// The link would admit the user. See [`crate::Rules::previewed`].
+    #[error("the link works, but the group's owner shows nothing before a join")]
+    NoPreview,
 }
 
 impl Refusal {

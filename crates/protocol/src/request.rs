@@ -241,6 +241,8 @@ pub enum Operation {
     Check { held: Hash, channels: Vec<StreamId> },
     /// Of a later release. A home passes it on, and an authority answers [`crate::Problem::Unsupported`].
     Later(Extension),
+    /// What the group shows to a user whom this would admit to it.
+    Preview(crate::Admission),
 }
 
 impl Operation {
@@ -328,6 +330,7 @@ pub enum MapName {
     Bans,
     Invites,
     Channels,
+    Timeouts,
 }
 
 pub(crate) fn check_deadline(deadline: Time, now: Time) -> Result<(), Refusal> {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::codec::hash_parts;
 use crate::{Hash, Tag, Tagged};
 
-/// The parts of a state root. The last three are zero before format 4, and one that is zero is
+/// The parts of a state root. All after the invites are zero before format 4, and one that is zero is
 /// neither sent nor hashed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
@@ -32,6 +32,12 @@ pub struct Roots {
     /// of them can still link every commit.
     #[serde(default = "zero")]
     pub extensions: Hash,
+    /// The root of the [timeouts](crate::State::timeouts). Group-wide stream only.
+    #[serde(default = "zero")]
+    pub timeouts: Hash,
+    /// The hash of the name and the topic alone, while the group is [previewed](crate::Rules::previewed).
+    #[serde(default = "zero")]
+    pub preview: Hash,
 }
 
 fn zero() -> Hash {
@@ -49,11 +55,13 @@ pub enum RootChange {
     Channels(Hash),
     Citation(u64),
     Extensions(Hash),
+    Timeouts(Hash),
+    Preview(Hash),
 }
 
 impl RootChange {
     /// How many kinds there are.
-    pub const KINDS: usize = 7;
+    pub const KINDS: usize = 9;
 
     /// Whether a message in a channel can make it. Elsewhere a message makes none.
     pub(crate) fn may_come_with_message(&self) -> bool {
@@ -64,24 +72,34 @@ impl RootChange {
 impl Tagged for Roots {
     const TAG: Tag = Tag::State;
 
-    /// The three forms have different lengths. The last lets the count of members and the extensions
-    /// be proven to someone who may see nothing else.
+    /// All the inner and outer forms have different lengths.
     fn digest(&self) -> Hash {
-        let Self { settings, roster, bans, invites, channels, extensions, .. } = self;
-        let (members, citation) = (self.members.to_le_bytes(), self.citation.to_le_bytes());
-        let [a, b, c, d, e]: [&[u8]; _] = [&settings.0, &roster.0, &members, &bans.0, &invites.0];
-        let inner = match (*channels, self.citation) {
-            (Hash::ZERO, 0) => hash_parts(Self::TAG, [a, b, c, d, e]),
-            _ => hash_parts(Self::TAG, [a, b, c, d, e, &channels.0, &citation]),
-        };
-        match *extensions {
-            Hash::ZERO => inner,
-            _ => hash_parts(Self::TAG, [&inner.0, &members, &extensions.0]),
-        }
+        outer_digest(self.inner_digest(), self.members, self.extensions, self.preview)
+    }
+}
+
+/// It lets these parts be proven to someone who may see nothing else.
+pub(crate) fn outer_digest(inner: Hash, members: u64, extensions: Hash, preview: Hash) -> Hash {
+    let [a, b, c]: [&[u8]; _] = [&inner.0, &members.to_le_bytes(), &extensions.0];
+    match (extensions, preview) {
+        (Hash::ZERO, Hash::ZERO) => inner,
+        (_, Hash::ZERO) => hash_parts(Roots::TAG, [a, b, c]),
+        _ => hash_parts(Roots::TAG, [a, b, c, &preview.0]),
     }
 }
 
 impl Roots {
+    pub(crate) fn inner_digest(&self) -> Hash {
+        let Self { settings, roster, bans, invites, channels, timeouts, .. } = self;
+        let (members, citation) = (self.members.to_le_bytes(), self.citation.to_le_bytes());
+        let [a, b, c, d, e]: [&[u8]; _] = [&settings.0, &roster.0, &members, &bans.0, &invites.0];
+        match (*channels, self.citation, *timeouts) {
+            (Hash::ZERO, 0, Hash::ZERO) => hash_parts(Self::TAG, [a, b, c, d, e]),
+            (.., Hash::ZERO) => hash_parts(Self::TAG, [a, b, c, d, e, &channels.0, &citation]),
+            _ => hash_parts(Self::TAG, [a, b, c, d, e, &channels.0, &citation, &timeouts.0]),
+        }
+    }
+
     /// These roots with `changes` made.
     pub fn with(mut self, changes: &[RootChange]) -> Self {
         for change in changes {
@@ -95,6 +113,8 @@ impl Roots {
                 RootChange::Channels(root) => self.channels = root,
                 RootChange::Citation(size) => self.citation = size,
                 RootChange::Extensions(hash) => self.extensions = hash,
+                RootChange::Timeouts(root) => self.timeouts = root,
+                RootChange::Preview(hash) => self.preview = hash,
             }
         }
         self
@@ -124,6 +144,8 @@ impl Roots {
             (self.channels != old.channels).then_some(RootChange::Channels(self.channels)),
             (self.citation != old.citation).then_some(RootChange::Citation(self.citation)),
             (self.extensions != old.extensions).then_some(RootChange::Extensions(self.extensions)),
+            (self.timeouts != old.timeouts).then_some(RootChange::Timeouts(self.timeouts)),
+            (self.preview != old.preview).then_some(RootChange::Preview(self.preview)),
         ]
     }
 }
@@ -133,24 +155,32 @@ const FLAGS_FROM: u64 = 1 << 56;
 const HAS_CHANNELS: u64 = FLAGS_FROM;
 const HAS_CITATION: u64 = FLAGS_FROM << 1;
 const HAS_EXTENSIONS: u64 = FLAGS_FROM << 2;
+const HAS_TIMEOUTS: u64 = FLAGS_FROM << 3;
+const HAS_PREVIEW: u64 = FLAGS_FROM << 4;
 
 impl Serialize for Roots {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         if serializer.is_human_readable() {
             return Self::serialize(self, serializer);
         }
-        let channels = Some(self.channels).filter(|it| *it != Hash::ZERO);
+        let [channels, extensions, timeouts, preview] =
+            [self.channels, self.extensions, self.timeouts, self.preview]
+                .map(|it| Some(it).filter(|it| *it != Hash::ZERO));
         let citation = Some(self.citation).filter(|it| *it > 0);
-        let extensions = Some(self.extensions).filter(|it| *it != Hash::ZERO);
         let count = (self.members % FLAGS_FROM)
             | channels.map_or(0, |_| HAS_CHANNELS)
             | citation.map_or(0, |_| HAS_CITATION)
-            | extensions.map_or(0, |_| HAS_EXTENSIONS);
-        let mut fields = serializer.serialize_tuple(4)?;
+            | extensions.map_or(0, |_| HAS_EXTENSIONS)
+            | timeouts.map_or(0, |_| HAS_TIMEOUTS)
+            | preview.map_or(0, |_| HAS_PREVIEW);
+        let mut fields = serializer.serialize_tuple(6)?;
         fields.serialize_element(&(self.settings, self.roster, count, self.bans, self.invites))?;
         channels.iter().try_for_each(|it| fields.serialize_element(it))?;
         citation.iter().try_for_each(|it| fields.serialize_element(it))?;
-        extensions.iter().try_for_each(|it| fields.serialize_element(it))?;
+        [extensions, timeouts, preview]
+            .iter()
+            .flatten()
+            .try_for_each(|it| fields.serialize_element(it))?;
         fields.end()
     }
 }
@@ -159,7 +189,7 @@ impl<'de> Deserialize<'de> for Roots {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         match deserializer.is_human_readable() {
             true => Self::deserialize(deserializer),
-            false => deserializer.deserialize_tuple(4, Fields),
+            false => deserializer.deserialize_tuple(6, Fields),
         }
     }
 }
@@ -185,9 +215,10 @@ impl<'de> Visitor<'de> for Fields {
             part.ok_or_else(|| Error::custom("a part of the roots is missing, or is zero"))
         }
         let first = fields.next_element::<(_, _, u64, _, _)>()?;
-        let (settings, roster, count, bans, invites) = first
-            .filter(|it| it.2 < HAS_EXTENSIONS << 1)
-            .ok_or_else(|| Error::custom("the roots are cut short, or have an unknown part"))?;
+        let (settings, roster, count, bans, invites) =
+            first
+                .filter(|it| it.2 < HAS_PREVIEW << 1)
+                .ok_or_else(|| Error::custom("the roots are cut short, or have an unknown part"))?;
         Ok(Roots {
             settings,
             roster,
@@ -197,6 +228,8 @@ impl<'de> Visitor<'de> for Fields {
             channels: part((&mut fields, count & HAS_CHANNELS != 0), Hash::ZERO)?,
             citation: part((&mut fields, count & HAS_CITATION != 0), 0)?,
             extensions: part((&mut fields, count & HAS_EXTENSIONS != 0), Hash::ZERO)?,
+            timeouts: part((&mut fields, count & HAS_TIMEOUTS != 0), Hash::ZERO)?,
+            preview: part((&mut fields, count & HAS_PREVIEW != 0), Hash::ZERO)?,
         })
     }
 }
@@ -213,12 +246,18 @@ mod tests {
         let (old, one) = (Roots { members: 7, ..State::default().roots() }, Hash([1; 32]));
         let released = (old.settings, old.roster, old.members, old.bans, old.invites);
         assert_eq!((encode(&old), old.digest()), (encode(&released), hash(Tag::State, &released)));
-        let parts =
-            [RootChange::Channels(one), RootChange::Citation(9), RootChange::Extensions(one)];
+        let parts = [
+            RootChange::Channels(one),
+            RootChange::Citation(9),
+            RootChange::Extensions(one),
+            RootChange::Timeouts(one),
+            RootChange::Preview(one),
+        ];
         let mut digests = BTreeSet::new();
-        for mask in 0..8 {
-            let changes =
-                Vec::from_iter((0..3).filter(|at| mask >> at & 1 == 1).map(|at| parts[at]));
+        for mask in 0..1 << parts.len() {
+            let changes = Vec::from_iter(
+                (0..parts.len()).filter(|at| mask >> at & 1 == 1).map(|at| parts[at]),
+            );
             let new = old.with(&changes);
             let added: usize = changes.iter().map(|it| encode(it).len() - 1).sum();
             assert_eq!(encode(&new).len(), encode(&old).len() + added);

@@ -154,21 +154,25 @@ pub struct Invite {
     pub extensions: Extensions,
 }
 
-/// How moderators hold an invite back.
+/// How moderators hold an invite back, or the owner keeps it open.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Gate {
     /// It admits nobody for now.
     pub is_paused: bool,
     /// How many it admits in a minute, or no limit.
     pub per_minute: Option<u32>,
+    /// It does not die with its maker's right to invite, or with their key. From format 4 on.
+    #[serde(default)]
+    pub is_lasting: bool,
 }
 
-/// Format 2's [`Origin::is_offer`], with one more case for format 3.
+/// Format 2's [`Origin::is_offer`], with one more case for each later format.
 #[derive(Serialize, Deserialize)]
 enum InviteKind {
     Link,
     Offer,
-    Gated(Gate),
+    Gated(bool, Option<u32>),
+    Lasting(bool, Option<u32>),
     Extended(Present, #[serde(deserialize_with = "unextended")] Box<InviteKind>),
 }
 
@@ -184,7 +188,7 @@ type PackedInvite = (Time, Ending<u32, (PublicKey, u64, InviteKind)>);
 /// The commit that made an invite.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
-    /// Its author. The invite dies with their right to invite.
+    /// Its author. The invite dies with their right to invite, unless it is [lasting](Gate::is_lasting).
     pub maker: PublicKey,
     /// Its position.
     pub position: u64,
@@ -202,14 +206,16 @@ impl Invite {
     pub fn is_live(&self, time: Time, maker: Option<&Member>) -> bool {
         let is_backed =
             |origin: Origin| maker.is_some_and(|maker| maker.has_invited_since(origin.position));
-        time <= self.expires && self.origin.is_none_or(is_backed)
+        time <= self.expires && (self.gate.is_lasting || self.origin.is_none_or(is_backed))
     }
 
     fn packed(&self) -> PackedInvite {
+        let Gate { is_paused, per_minute, is_lasting } = self.gate;
         let kind = match self.is_offer() {
             true => InviteKind::Offer,
             false if self.gate == Gate::default() => InviteKind::Link,
-            false => InviteKind::Gated(self.gate),
+            false if is_lasting => InviteKind::Lasting(is_paused, per_minute),
+            false => InviteKind::Gated(is_paused, per_minute),
         };
         let kind = match self.extensions.present() {
             Some(added) => InviteKind::Extended(added, kind.into()),
@@ -226,8 +232,15 @@ impl Invite {
             }
             added => (added, Extensions::NONE),
         };
-        let gate =
-            if let Some((.., InviteKind::Gated(gate))) = added { gate } else { Gate::default() };
+        let gate = match added {
+            Some((.., InviteKind::Gated(is_paused, per_minute))) => {
+                Gate { is_paused, per_minute, is_lasting: false }
+            }
+            Some((.., InviteKind::Lasting(is_paused, per_minute))) => {
+                Gate { is_paused, per_minute, is_lasting: true }
+            }
+            _ => Gate::default(),
+        };
         let origin = added.map(|(maker, position, kind)| Origin {
             maker,
             position,

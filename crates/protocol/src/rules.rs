@@ -27,6 +27,9 @@ pub struct Rules {
     /// Only the group's moderators add anything to it or its circles. Group-wide stream only, from format 4 on.
     #[serde(default)]
     pub locked: bool,
+    /// Whoever a link would admit is shown a [`crate::Preview`]. Group-wide stream only, from format 4 on.
+    #[serde(default)]
+    pub previewed: bool,
 }
 
 /// The rules of format 3, which are encoded together.
@@ -43,6 +46,7 @@ pub enum Rule {
     Heir(Option<PublicKey>),
     Closed(bool),
     Locked(bool),
+    Previewed(bool),
 }
 
 impl From<Rule> for Content {
@@ -89,9 +93,9 @@ impl Rules {
         (self.read_only, self.slow_s, self.no_circles, self.guarded, self.heir, self.closed)
     }
 
-    pub(crate) fn unpacked(in_3: RulesIn3, locked: bool) -> Self {
+    pub(crate) fn unpacked(in_3: RulesIn3, locked: bool, previewed: bool) -> Self {
         let (read_only, slow_s, no_circles, guarded, heir, closed) = in_3;
-        Self { read_only, slow_s, no_circles, guarded, heir, closed, locked }
+        Self { read_only, slow_s, no_circles, guarded, heir, closed, locked, previewed }
     }
 
     /// The rules after `entry`, which is allowed.
@@ -106,6 +110,7 @@ impl Rules {
                 Rule::Heir(user) => self.heir = user,
                 Rule::Closed(is_on) => self.closed = is_on,
                 Rule::Locked(is_on) => self.locked = is_on,
+                Rule::Previewed(is_on) => self.previewed = is_on,
             },
             Content::PassOwnership { .. } => self.heir = None,
             _ => self.heir = self.heir.filter(|heir| entry.removes() != Some(*heir)),
@@ -184,10 +189,12 @@ impl State {
         {
             return spend(self, meter(author, slow_s), 1, 1).map_err(Refusal::SlowMode);
         }
-        if let Content::Join { invite, .. } = entry.content
-            && let Some(most) = self.invites.get(&invite).and_then(|it| it.gate.per_minute)
-        {
-            return spend(self, Meter::Joins(invite), 1, most).map_err(Refusal::InviteBusy);
+        if let Some(admission @ crate::Admission { invite, .. }) = entry.admission() {
+            if let Some(most) = self.invites.get(&invite).and_then(|it| it.gate.per_minute) {
+                spend(self, Meter::Joins(invite), 1, most).map_err(Refusal::InviteBusy)?;
+            }
+            admission.meter(author).into_iter().for_each(|it| self.meters.restart(it, 1, time));
+            return Ok(());
         }
         if !lent.map_or_else(|| self.judges_by_age(entry), |it| it.judges_by_age(entry)) {
             return Ok(());

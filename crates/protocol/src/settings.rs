@@ -120,6 +120,7 @@ type Added = (Losses, Ending<Naming, AddedIn4>, Option<Naming>, RulesIn3);
 #[derive(Default, Serialize, Deserialize)]
 struct AddedIn4 {
     locked: bool,
+    previewed: bool,
     extensions: Extensions,
 }
 
@@ -217,8 +218,11 @@ impl Settings {
 
     fn packed(&self) -> Packed<&str, BorrowedKeys<'_>> {
         let Self { full_since, retention_s, keys_open, seal, format, closed, .. } = *self;
-        let in_4 = (format > FORMAT_3)
-            .then(|| AddedIn4 { locked: self.rules.locked, extensions: self.extensions.clone() });
+        let in_4 = (format > FORMAT_3).then(|| AddedIn4 {
+            locked: self.rules.locked,
+            previewed: self.rules.previewed,
+            extensions: self.extensions.clone(),
+        });
         let [name, topic] = self.namings;
         let in_3 =
             || (Losses(self.losses.clone()), Ending::new(name, in_4), topic, self.rules.packed());
@@ -247,7 +251,7 @@ impl Settings {
                 (format, closed, (losses, [name, topic], rules, in_4))
             }
         };
-        let AddedIn4 { locked, extensions } = in_4.unwrap_or_default();
+        let AddedIn4 { locked, previewed, extensions } = in_4.unwrap_or_default();
         Self {
             name,
             topic,
@@ -260,7 +264,7 @@ impl Settings {
             closed,
             losses,
             namings,
-            rules: Rules::unpacked(rules, locked),
+            rules: Rules::unpacked(rules, locked, previewed),
             extensions,
         }
     }

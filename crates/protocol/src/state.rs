@@ -35,6 +35,9 @@ pub struct State {
     /// The same.
     #[serde(skip)]
     pub channels: Channels,
+    /// The same. When each timeout ends. One that has ended stays until the next is set.
+    #[serde(skip)]
+    pub timeouts: MerkleMap<Time>,
 }
 
 impl State {
@@ -50,7 +53,7 @@ impl State {
 
     /// How many rows all its maps have.
     pub fn rows(&self) -> u64 {
-        let hashed = self.roster.len() + self.bans.len() + self.invites.len();
+        let hashed = self.roster.len() + self.bans.len() + self.invites.len() + self.timeouts.len();
         let channels = self.channels.rows.len() + self.channels.past.len() as u64;
         hashed + channels + self.turns.len() + self.makers.rows() + self.meters.rows().len() as u64
     }
@@ -75,11 +78,11 @@ impl State {
 
     /// The roots of this state. A channel's lack their citation, which is its last commit's.
     pub fn roots(&self) -> Roots {
-        self.roots_with(self.settings.digest())
+        self.roots_with((self.settings.digest(), self.settings.preview_root()))
     }
 
-    /// The roots, for a caller who already has the hash of the settings.
-    pub(crate) fn roots_with(&self, settings: Hash) -> Roots {
+    /// The roots, for a caller who already has the two that follow from the settings.
+    pub(crate) fn roots_with(&self, (settings, preview): (Hash, Hash)) -> Roots {
         Roots {
             settings,
             roster: self.roster.root(),
@@ -89,6 +92,8 @@ impl State {
             channels: self.channels.rows.root(),
             citation: 0,
             extensions: Hash::ZERO,
+            timeouts: self.timeouts.root(),
+            preview,
         }
     }
 }

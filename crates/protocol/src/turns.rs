@@ -40,7 +40,7 @@ impl Content {
         self.takes_turn().then_some(u32::from(!self.is_entrance()))
     }
 
-    fn is_entrance(&self) -> bool {
+    pub(crate) fn is_entrance(&self) -> bool {
         matches!(self, Self::Join { .. } | Self::Accept)
     }
 }

@@ -23,9 +23,10 @@ fn nodes_in(size: u64) -> u64 {
 /// Stands for the roots within a skipped run that ends with `roots`. No map has such a root.
 pub(crate) fn with_unknown_maps(roots: Roots) -> Roots {
     let [roster, bans, invites] = [Hash([0xff; 32]); 3];
-    // A list of channels never becomes empty again.
-    let channels = if roots.channels == Hash::ZERO { Hash::ZERO } else { roster };
-    Roots { roster, members: 0, bans, invites, channels, citation: 0, ..roots }
+    // Neither of these ever becomes empty again.
+    let [channels, timeouts] =
+        [roots.channels, roots.timeouts].map(|it| if it == Hash::ZERO { it } else { roster });
+    Roots { roster, members: 0, bans, invites, channels, timeouts, citation: 0, ..roots }
 }
 
 impl Outline {

@@ -1,11 +1,13 @@
 // A member's and a moderator's calls, under the Rust client's names. Each is built on the few that `Group` has itself.
 
+import { check } from "../lie.js";
 import { circleOf, markedPolicy } from "../rules/entry.js";
 import { SecretKey } from "../rules/keys.js";
 import { LIMITS } from "../rules/limits.js";
-import { formatLink, type InviteLink, isValidHint } from "../rules/link.js";
+import { formatLink, type InviteLink, isValidHint, parseLink } from "../rules/link.js";
 import type { Placed } from "../rules/placed.js";
 import type { Range } from "../rules/positions.js";
+import { newest } from "../rules/window.js";
 import type { Chain } from "../verify/chain.js";
 import type { Receipt } from "../verify/statement.js";
 import type { Content, Setting } from "../wire/entries.js";
@@ -113,6 +115,25 @@ export abstract class MemberCalls {
     );
   }
 
+  /**
+   * As the owner, publishes an invite to the group that is the group's own: it outlasts a change of the owner's key, and
+   * of the owner. Any moderator can still pause or revoke it.
+   */
+  async lastingInvite(this: Group, options: InviteOptions = {}): Promise<string> {
+    // Or a moderator's call would fail with an invite published.
+    if ((await this.read(this.id, newest(0))).member.role !== "Owner") throw new Refused("NotAllowed");
+    const link = await this.invite([this.id], options);
+    await this.keepInvite(new SecretKey(parseLink(link).invites[0]?.[1]).public).catch((error) => {
+      throw new PartlyDone(error);
+    });
+    return link;
+  }
+
+  /** As the owner, makes a group-wide invite such a one, or undoes that. One that has died with its maker's key admits again. */
+  keepInvite(this: Group, key: Key, isLasting = true): Promise<Receipt> {
+    return this.write(this.id, { kind: "KeepInvite", key, is_lasting: isLasting });
+  }
+
   /** A fresh link to `invites` that are published already, as `parseLink` gives them. */
   async link(invites: InviteLink["invites"]): Promise<string> {
     return linkWith(this.parts, await latest(this.parts), invites);
@@ -178,6 +199,27 @@ export abstract class MemberCalls {
 
   unban(this: Group, stream: Hash, user: Key): Promise<Receipt> {
     return this.write(stream, { kind: "Unban", user });
+  }
+
+  /**
+   * Keeps `user` from adding anything to any of the group's streams for so many seconds, in place of any earlier timeout.
+   * They can still read, retract and leave, and it outlasts a rejoin.
+   */
+  async timeOut(this: Group, user: Key, forS: number): Promise<Receipt> {
+    return this.write(this.id, { kind: "Timeout", user, for_s: Math.min(Math.ceil(forS), 2 ** 32 - 1) });
+  }
+
+  liftTimeout(this: Group, user: Key): Promise<Receipt> {
+    return this.timeOut(user, 0);
+  }
+
+  /** The timeouts that are running, proven, each with its end by the authority's `time`. The one that ends first comes first. */
+  async timeouts(this: Group): Promise<Map<Key, number>> {
+    const all: (readonly [Key, number])[] = [];
+    // Pages are of different moments.
+    for await (const row of this.list(this.id, "Timeouts")) check(all.push(row) <= 2 * LIMITS.timeouts, "Rows");
+    const now = await this.time();
+    return new Map(all.filter(([, until]) => now < until).sort(([, one], [, other]) => one - other));
   }
 
   /** Makes a member a moderator or a plain member. */

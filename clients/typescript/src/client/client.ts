@@ -5,6 +5,7 @@ import type { SecretKey } from "../rules/keys.js";
 import { fits, LIMITS } from "../rules/limits.js";
 import { type InviteLink, isValidHint, parseLink } from "../rules/link.js";
 import type { Phrase } from "../rules/phrase.js";
+import type { Preview } from "../verify/preview.js";
 import type { Note } from "../wire/keys.js";
 import type { Charter, Hint } from "../wire/records.js";
 import type { Request } from "../wire/requests.js";
@@ -21,6 +22,7 @@ import type { Session, View } from "./session.js";
 import { changeAccount } from "./sole-call.js";
 import type { Store } from "./store.js";
 import { hasLeft, namedHint, survey } from "./survey.js";
+import { never } from "./timing.js";
 import { deposit, groupsOf, moveIn, noteOf, unregister } from "./vault.js";
 
 export interface Options {
@@ -283,6 +285,15 @@ export class Client {
     const link = parseLink(pasted);
     const group = this.invited(link);
     return { group, session: await group.join(link, view) };
+  }
+
+  /**
+   * The name, the topic and the size of a pasted link's group, proven. It joins nothing. It throws `Refused` as a join
+   * would, or with `NoPreview` if the link works and the owner shows nothing. The authority learns who has asked.
+   */
+  async preview(pasted: string, signal: AbortSignal = never()): Promise<Preview> {
+    const link = parseLink(pasted);
+    return this.invited(link).preview(link, signal);
   }
 
   /** Asks every source of a pasted link on its own, and then the authority. It joins nothing. */

@@ -51,6 +51,9 @@ const BY_RULE: Partial<Record<Refusal, string>> = {
     "a moderator removed this circle's owner, so for 30 days nobody can set its retention, purge over 1,024 positions " +
     "at once, or purge what is older than 7 days",
   Locked: "the group is locked down, so only its moderators can post, invite or add anything",
+  TimedOut: "a moderator has timed you out; you can still read, retract and leave until it ends",
+  PassInvalid: "the pass is not valid: it is for another key, is used, has expired, or ends over 30 days from now",
+  NoPreview: "the link works, but the group's owner shows nothing before a join",
   GroupClosed: "the group's owner has closed it; members can still read it, retract what they wrote, and leave",
 };
 

@@ -1,6 +1,4 @@
 import { isChannel } from "../rules/channels.js";
-import { hash } from "../rules/hashes.js";
-import { SecretKey } from "../rules/keys.js";
 import { knownVerdicts } from "../rules/later.js";
 import { LIMITS } from "../rules/limits.js";
 import type { InviteLink } from "../rules/link.js";
@@ -9,6 +7,7 @@ import { type Marker, mergeMarkers, prefixOf } from "../rules/markers.js";
 import { PLACERS, type Placed, type PlacedValues } from "../rules/placed.js";
 import type { Chain } from "../verify/chain.js";
 import { verifyOwn } from "../verify/own.js";
+import { type Preview, verifyPreview } from "../verify/preview.js";
 import type { Commit } from "../verify/slots.js";
 import type { Snapshot, StreamView } from "../verify/snapshot.js";
 import type { Receipt } from "../verify/statement.js";
@@ -24,6 +23,7 @@ import { servedAfter, takeChain } from "./branches.js";
 import { Courier } from "./courier/courier.js";
 import { GroupCursors } from "./cursors.js";
 import { Directory, type User } from "./directory.js";
+import { admissionsBy } from "./door.js";
 import { Erasures } from "./erasures.js";
 import { Behind, errorForEntry, OtherBranch, Refused } from "./errors.js";
 import { firstUnread } from "./inbox/rules.js";
@@ -260,17 +260,27 @@ export class Group extends OwnerCalls {
 
   /** Joins the link's streams, unless the user is in them, and follows all of the user's streams. */
   async join(link: InviteLink, view: View = {}): Promise<Session> {
+    const { user } = this.parts;
+    const admissions = admissionsBy(link, user.key.public);
     await this.reachTenureOf(link, (copy) => copy.parts.reader.probe(view.signal ?? never()), true);
     await this.writer.endLateLeaves(link);
-    const { user } = this.parts;
-    const joins = link.invites.map(([stream, seed]) => {
-      const invite = new SecretKey(seed);
-      const proof = invite.sign(hash.admission({ group: this.id, stream, user: user.key.public }));
+    const joins = admissions.map(([stream, { invite, proof, pass }]) => {
       const profile =
         stream === this.id ? { name: user.name, home: user.home?.server ?? null } : { name: "", home: null };
-      return this.parts.requester.signEntry(stream, { kind: "Join", invite: invite.public, proof, profile }, 0);
+      return this.parts.requester.signEntry(stream, { kind: "Join", invite, proof, profile }, 0, undefined, { pass });
     });
     return this.follow(view, joins);
+  }
+
+  /** @internal See `Client.preview`. */
+  async preview(link: InviteLink, signal: AbortSignal): Promise<Preview> {
+    const admission = admissionsBy(link, this.parts.user.key.public).find(([stream]) => stream === this.id)?.[1];
+    if (!admission) throw new Refused("InviteInvalid");
+    const { value, hangUp } = await this.parts.requester.ask({ kind: "Preview", value: admission }, verifyPreview, {
+      signal,
+    });
+    hangUp();
+    return value.answer;
   }
 
   /**
@@ -472,7 +482,9 @@ export class Group extends OwnerCalls {
             : toldTurn(knownVerdicts(statement)[index]);
           const { content, annex, deadline } = join.entry;
           const after = refusals[index] === "WrongTurn" && turn === annex.turn ? deadline : 0;
-          return turn === null ? join : this.parts.requester.signEntry(join.stream, content, turn, undefined, after);
+          const isOver = refusals[index] === "DeadlinePassed" && (annex.pass ?? Infinity) <= deadline;
+          const terms = { after, pass: annex.pass, isOver };
+          return turn === null ? join : this.parts.requester.signEntry(join.stream, content, turn, undefined, terms);
         });
         if (mended.every((join, index) => join === sent[index])) break;
         sent = mended;

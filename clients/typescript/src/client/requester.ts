@@ -51,6 +51,13 @@ interface Question<T> {
   verify(chain: Chain, frame: Frame): T | Promise<T>;
 }
 
+interface JoinTerms {
+  /** Its deadline is later than this. */
+  readonly after?: number;
+  readonly pass?: number | null;
+  readonly isOver?: boolean;
+}
+
 export function isAboutTime(refusal: Refusal | null): boolean {
   return refusal === "DeadlinePassed" || refusal === "DeadlineTooFar";
 }
@@ -121,7 +128,7 @@ export class Requester {
   ): Promise<Won<Reply<T>>> {
     const make = typeof wanted === "function" ? wanted : () => wanted;
     const { kind } = make();
-    const lane = ["Open", "Heads", "Check", "Homes", "HandOff"].includes(kind) ? "live" : "history";
+    const lane = ["Open", "Heads", "Check", "Homes", "HandOff", "Preview"].includes(kind) ? "live" : "history";
     for (let clockRetries = 0; ; ) {
       const won = await this.exchange<Answer & ({ value: T } | { refusal: Refusal })>(lane, terms, (via) => {
         const { ask, request } = this.sign(make(), via, this.deadline(), undefined, secret?.());
@@ -160,15 +167,24 @@ export class Requester {
     return (await this.verdictsOn(all, terms, inOrder)).results;
   }
 
-  /** The user's entry, with a deadline from now. */
-  signEntry(stream: Hash, content: Content, turn: number | null, salt?: string, after = 0): Addressed {
+  /**
+   * The user's entry, with a deadline from now. A join ends no later than its `pass`, unless the authority has signed that
+   * this `isOver`. It is then refused for that, in an answer that shows whether an earlier signing has landed.
+   */
+  signEntry(
+    stream: Hash,
+    content: Content,
+    turn: number | null,
+    salt?: string,
+    { after = 0, pass = null, isOver = false }: JoinTerms = {},
+  ): Addressed {
     const [{ key }, { group }, usual] = [this.user, this.directory, this.deadline()];
     // A leave must be later than a join that has outdated one, even within its second, and the other way round.
     const isOutdated = ({ status, ...it }: Item) =>
       it.stream === stream && it.lastDeadline === usual && status.kind === "Refused" && status.refusal === "WrongTurn";
     const isBumped = ["Leave", "Accept"].includes(content.kind) && this.record.all().some(isOutdated);
-    const deadline = Math.max(usual + Number(isBumped), after + 1);
-    const annex = { ...NO_ANNEX, turn, signer: key.signerOf(content, stream === group) };
+    const deadline = Math.min(Math.max(usual + Number(isBumped), after + 1), isOver ? Infinity : (pass ?? Infinity));
+    const annex = { ...NO_ANNEX, turn, pass, signer: key.signerOf(content, stream === group) };
     return signEntry(key, group, stream, content, deadline, annex, salt);
   }
 

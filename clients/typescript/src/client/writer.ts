@@ -11,6 +11,7 @@ import { decode, encode } from "../wire/bcs.js";
 import { Addressed, Content } from "../wire/entries.js";
 import { Hash, type Key } from "../wire/state.js";
 import { headPosition } from "./courier/signing.js";
+import { streamsOf } from "./door.js";
 import {
   Blocked,
   errorForEntry,
@@ -239,11 +240,12 @@ export class Writer {
   }
 
   /** A join that finds the user a member ends no turn, so a leave that had no answer could still land after it. */
-  async endLateLeaves({ group, invites }: InviteLink): Promise<void> {
+  async endLateLeaves(link: InviteLink): Promise<void> {
+    const { group } = link;
     const { requester, reader } = this.parts;
     for (const item of requester.record.all()) {
       const { stream, addressed: leave, unanswered } = item;
-      const isJoined = stream === group || invites.some(([to]) => to === stream);
+      const isJoined = stream === group || streamsOf(link).includes(stream);
       if (!isJoined || unanswered === null || leave?.entry.content.kind !== "Leave") continue;
       const { streams, statement } = await reader.probe(never());
       const view =

@@ -137,7 +137,8 @@ function isInFormat(entry: Entry): boolean {
   const { version, content, annex } = entry;
   const { kind } = content;
   if (version < FORMAT_4 && laterInEntry(entry).length > 0) return false;
-  if (kind === "Channel" || kind === "BeginChannel") return version >= FORMAT_4;
+  if (annex.pass !== null && (version < FORMAT_4 || kind !== "Join")) return false;
+  if (["Channel", "BeginChannel", "Timeout", "KeepInvite"].includes(kind)) return version >= FORMAT_4;
   if (annex.turn === null && version >= FORMAT_3 && takesTurn(content)) return false;
   if (
     version < FORMAT_3 &&
@@ -176,6 +177,8 @@ export function isWellFormed(group: Hash, entry: Entry, at: { stream: Hash; posi
   if (!isInFormat(entry) || !coversFit(entry) || !signerFits(entry) || !contentFits(content, entry.version))
     return false;
   if (deadline < at.time || deadline > at.time + LIMITS.deadlineS) return false;
+  const { pass } = entry.annex;
+  if (pass !== null && (pass < deadline || pass > deadline + LIMITS.passS)) return false;
   if (content.kind === "BeginChannel") return at.position === 0n && channelPolicy(at.stream) === content.value;
   if (content.kind === "Channel") return at.stream === group;
   if (isChannel(at.stream) && !belongsInChannel(content)) return false;

@@ -4,7 +4,7 @@ import { bool, bytes, type Codec, joined, list, option, pair, string, struct, u3
 import { Head, Header, Unsigned } from "../wire/entries.js";
 import { Precedents } from "../wire/evidence.js";
 import { growing } from "../wire/extensions.js";
-import { Statement, Verdict } from "../wire/frames.js";
+import { PreviewTexts, Statement, Verdict } from "../wire/frames.js";
 import { Binding, Deposit, Recall, Relisting, Unregistration, VaultList } from "../wire/keys.js";
 import {
   Amendment,
@@ -53,6 +53,8 @@ export const hash = {
   state: stateRoot,
   circle: tagged(13, Hash),
   admission: tagged(14, struct({ group: Hash, stream: Hash, user: Key })),
+  pass: tagged(110, struct({ group: Hash, stream: Hash, user: Key, until: u32 })),
+  preview: tagged(111, PreviewTexts),
   record: tagged(15, ChainRecord),
   charter: tagged(16, Charter),
   founding: tagged(17, pair(signed(Charter), Key)),
@@ -118,11 +120,18 @@ export const hash = {
 };
 
 const firstState = tagged(12, FirstRoots);
-const stateWithChannels = tagged(12, joined(FirstRoots, struct({ channels: Hash, citation: u64 })));
-const extendedState = tagged(12, struct({ inner: Hash, members: u64, extensions: Hash }));
+const WithChannels = joined(FirstRoots, struct({ channels: Hash, citation: u64 }));
+const stateWithChannels = tagged(12, WithChannels);
+const stateWithTimeouts = tagged(12, joined(WithChannels, struct({ timeouts: Hash })));
+const Outer = struct({ inner: Hash, members: u64, extensions: Hash });
+const extendedState = tagged(12, Outer);
+/** The state root of a group that is previewed. */
+export const previewedState = tagged(12, joined(Outer, struct({ preview: Hash })));
 
 function stateRoot(roots: Roots): Hash {
-  const inner = roots.channels === ZERO && roots.citation === 0n ? firstState(roots) : stateWithChannels(roots);
+  const isFirst = roots.channels === ZERO && roots.citation === 0n;
+  const inner = (roots.timeouts !== ZERO ? stateWithTimeouts : isFirst ? firstState : stateWithChannels)(roots);
+  if (roots.preview !== ZERO) return previewedState({ ...roots, inner });
   return roots.extensions === ZERO ? inner : extendedState({ ...roots, inner });
 }
 

@@ -21,6 +21,9 @@ export const LIMITS = {
   /** In one purge by a moderator, in a guarded stream. */
   purgePositions: 1024,
   slowS: 86_400,
+  passS: 30 * 86_400,
+  timeoutS: 30 * 86_400,
+  timeouts: 16_384,
   entries: 256,
   offers: 256,
   channels: 1000,
@@ -76,6 +79,8 @@ export function contentFits(content: Content, format = FORMAT_VERSION): boolean 
       return settingFits(content.value);
     case "Channel":
       return content.value.kind === "Archive" || fits(content.value.name, LIMITS.streamNameBytes);
+    case "Timeout":
+      return content.for_s <= LIMITS.timeoutS;
     case "Purge":
       return content.ranges.length <= LIMITS.purgeRanges;
     case "Missing":

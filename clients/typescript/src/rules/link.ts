@@ -2,23 +2,43 @@
 
 import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { base64urlnopad } from "@scure/base";
-import { encode, type Infer, list, pair, Reader, string, struct, u8, u32 } from "../wire/bcs.js";
+import { encode, type Infer, list, option, pair, Reader, string, struct, u8, u32 } from "../wire/bcs.js";
 import { Hint } from "../wire/records.js";
-import { Hash } from "../wire/state.js";
+import { Hash, Key, Signature } from "../wire/state.js";
 import { hash } from "./hashes.js";
 import { fits, LIMITS } from "./limits.js";
 
 const Start = struct({ group: Hash, tenure: u32, hints: list(Hint), invites: list(pair(Hash, Hash)) });
 
+/** What a link has in place of its invites' secrets, if it admits only `user`, once and `until` that time. */
+const Pass = struct({
+  user: Key,
+  until: u32,
+  proofs: list(struct({ stream: Hash, invite: Key, proof: Signature }), LIMITS.entries),
+});
+const WithPass = struct({
+  group: Hash,
+  tenure: u32,
+  hints: list(Hint),
+  last: option(Hash),
+  web: option(string),
+  pass: Pass,
+});
+
 /**
  * `invites` pairs each stream with its invite's secret seed. `last` is the hash of the chain's last record when the
  * link was made. Links of release 0.2.0 and before have none. `web` is where a browser may ask for the chain.
  */
-export type InviteLink = Infer<typeof Start> & { readonly last?: Hash | null; readonly web?: string | null };
+export type InviteLink = Infer<typeof Start> & {
+  readonly last?: Hash | null;
+  readonly web?: string | null;
+  readonly pass?: Infer<typeof Pass> | null;
+};
 
 const Body = pair(u8, Start);
-/** The second adds `last` at the end, and the third `web`. */
-const LINK_VERSIONS = [1, 2, 3];
+/** The second adds `last` at the end, and the third `web`. The fourth is a pass. */
+const LINK_VERSIONS = [1, 2, 3, 4];
+const PassBody = pair(u8, WithPass);
 const SCHEME = "guildhall:";
 const CHECKSUM_BYTES = 4;
 
@@ -42,7 +62,8 @@ function digitsOf(body: Uint8Array): string {
 }
 
 export function formatLink(link: InviteLink): string {
-  const { last, web = null } = link;
+  const { last = null, web = null, pass } = link;
+  if (pass) return SCHEME + digitsOf(encode(PassBody, [4, { ...link, last, web, pass }]));
   const added = last ? [encode(Hash, last), ...(web === null ? [] : [encode(string, web)])] : [];
   return SCHEME + digitsOf(concatBytes(encode(Body, [1 + added.length, link]), ...added));
 }
@@ -81,8 +102,10 @@ function afterScheme(text: string): InviteLink | null {
 function linkAtStart(bytes: Uint8Array): InviteLink | null {
   try {
     const reader = new Reader(bytes);
+    if (bytes[0] === 4) return { ...PassBody.read(reader)[1], invites: [] };
     const [version, start] = Body.read(reader);
-    return { ...start, last: version === 1 ? null : Hash.read(reader), web: version < 3 ? null : string.read(reader) };
+    const last = version === 1 ? null : Hash.read(reader);
+    return { ...start, last, web: version < 3 ? null : string.read(reader), pass: null };
   } catch {
     return null;
   }

@@ -15,6 +15,7 @@ const FIELDS = {
   Heir: "heir",
   Closed: "closed",
   Locked: "locked",
+  Previewed: "previewed",
 } as const;
 
 /** The same object, unless `entry` may change them. */
@@ -48,8 +49,8 @@ export function erasesMuch(content: Content): boolean {
 
 /** Whether any stream keeps it to the owner. */
 export function needsOwner(content: Content): boolean {
-  if (content.kind !== "Set") return content.kind === "SetRole" || content.kind === "PassOwnership";
-  return content.value.kind === "Rule" && ["Guarded", "Heir", "Closed"].includes(content.value.value.kind);
+  if (content.kind !== "Set") return ["SetRole", "PassOwnership", "KeepInvite"].includes(content.kind);
+  return content.value.kind === "Rule" && ["Guarded", "Heir", "Closed", "Previewed"].includes(content.value.value.kind);
 }
 
 /** What `rules` say to `content` from an author of `role`, leaving out how often it may come. */

@@ -40,12 +40,13 @@ function placedChannel(row: Channel, numbering: Numbering): Placed<Channel> {
   return { ...row, naming, created: numbering.position(row.created) } as Placed<Channel>;
 }
 
-/** What each map holds for a key. A ban's value is its position. */
+/** What each map holds for a key. A ban's value is its position, and a timeout's its end. */
 export interface PlacedValues {
   Roster: Placed<Member>;
   Bans: Position;
   Invites: Placed<Invite>;
   Channels: Placed<Channel>;
+  Timeouts: number;
 }
 
 /** The same by index. */
@@ -54,6 +55,7 @@ export interface MapValues {
   Bans: Index;
   Invites: Invite;
   Channels: Channel;
+  Timeouts: number;
 }
 
 export const PLACERS: { [Name in MapName]: (value: MapValues[Name], numbering: Numbering) => PlacedValues[Name] } = {
@@ -61,4 +63,5 @@ export const PLACERS: { [Name in MapName]: (value: MapValues[Name], numbering: N
   Bans: (index, numbering) => numbering.position(index),
   Invites: placedInvite,
   Channels: placedChannel,
+  Timeouts: (until) => until,
 };

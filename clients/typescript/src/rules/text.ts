@@ -58,7 +58,7 @@ export function coversFit(entry: Entry): boolean {
   return texts.length === covers.length && covers.every(fits);
 }
 
-function strip(text: string, cover: Cover): [string, Cover] {
+export function strip(text: string, cover: Cover): [string, Cover] {
   return cover.kind === "Salt" ? ["", { kind: "Hash", value: hash.text([cover.value, text]) }] : [text, cover];
 }
 

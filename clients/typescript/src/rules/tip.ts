@@ -106,7 +106,17 @@ export function append(tip: Tip, slot: Slot): { header: Header; tip: Tip; digest
   return { header, digest, tip: advance(group, header, tree, roots) };
 }
 
-const CHANGE_ORDER = ["Settings", "Roster", "Bans", "Invites", "Channels", "Citation", "Extensions"] as const;
+const CHANGE_ORDER = [
+  "Settings",
+  "Roster",
+  "Bans",
+  "Invites",
+  "Channels",
+  "Citation",
+  "Extensions",
+  "Timeouts",
+  "Preview",
+] as const;
 
 function changedRoots(before: Roots, changes: readonly RootChange[]): Roots {
   let roots = before;
@@ -137,5 +147,9 @@ function withChange(roots: Roots, change: RootChange): Roots {
       return { ...roots, citation: change.value };
     case "Extensions":
       return { ...roots, extensions: change.value };
+    case "Timeouts":
+      return { ...roots, timeouts: change.value };
+    case "Preview":
+      return { ...roots, preview: change.value };
   }
 }

@@ -128,7 +128,7 @@ function isHeir({ roles, rules }: Rights, { content }: Entry): boolean {
 
 function needsModerator(content: Content): boolean {
   if (content.kind === "Set") return content.value.kind !== "Key";
-  if (content.kind === "Channel") return true;
+  if (content.kind === "Channel" || content.kind === "Timeout") return true;
   return ["Add", "Offer", "Kick", "Ban", "Unban", "Invite", "Revoke", "Purge", "PauseInvite", "RateInvite"].includes(
     content.kind,
   );

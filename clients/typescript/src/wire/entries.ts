@@ -10,6 +10,7 @@ import {
   joined,
   list,
   option,
+  reshaped,
   string,
   struct,
   u8,
@@ -17,7 +18,7 @@ import {
   u64,
   variants,
 } from "./bcs.js";
-import { Extension, growing } from "./extensions.js";
+import { type Extended, Extension, Extensions, Present } from "./extensions.js";
 import { Certificate, Residence, Signer } from "./keys.js";
 import { Index, Position } from "./numbers.js";
 import { Contact, Hint, OwnerChange } from "./records.js";
@@ -46,6 +47,7 @@ export const Rule = variants({
   Heir: { value: option(Key) },
   Closed: { value: bool },
   Locked: { value: bool },
+  Previewed: { value: bool },
 });
 export type Rule = Infer<typeof Rule>;
 
@@ -107,13 +109,39 @@ export const Content = variants({
   BeginChannel: { value: Policy },
   Rehome: { user: Key, recovery: Key, residence: Residence },
   Later: { value: Extension },
+  Timeout: { user: Key, for_s: u32 },
+  KeepInvite: { key: Key, is_lasting: bool },
 });
 export type Content = Infer<typeof Content>;
 
 /** What format 3 adds to an entry. Earlier formats encode none, and read as having `NO_ANNEX`. */
-export const Annex = growing({ turn: option(u32), covers: list(option(Cover), 2), signer: Signer }, "turn", u32);
+export const Annex = reshaped(
+  struct({
+    end: variants({
+      Absent: {},
+      Present: { turn: u32 },
+      Extended: { turn: option(u32), extensions: Present },
+      Pass: { turn: option(u32), pass: u32, extensions: Extensions },
+    }),
+    covers: list(option(Cover), 2),
+    signer: Signer,
+  }),
+  ({ end, covers, signer }) => {
+    const later: Extended = "extensions" in end && end.extensions.length > 0 ? { extensions: end.extensions } : {};
+    return { turn: "turn" in end ? end.turn : null, covers, signer, pass: "pass" in end ? end.pass : null, ...later };
+  },
+  ({ turn, covers, signer, pass, extensions = [] }) => {
+    if (pass !== null) return { end: { kind: "Pass", turn, pass, extensions } as const, covers, signer };
+    if (extensions.length > 0) return { end: { kind: "Extended", turn, extensions } as const, covers, signer };
+    return {
+      end: turn === null ? ({ kind: "Absent" } as const) : ({ kind: "Present", turn } as const),
+      covers,
+      signer,
+    };
+  },
+);
 export type Annex = Infer<typeof Annex>;
-export const NO_ANNEX: Annex = { turn: null, covers: [], signer: { kind: "First" } };
+export const NO_ANNEX: Annex = { turn: null, covers: [], signer: { kind: "First" }, pass: null };
 
 const firstFields = struct({ version: u8, author: Key, salt: Salt, deadline: u32, content: Content });
 
@@ -131,6 +159,10 @@ export const Unsigned: Codec<Infer<typeof firstFields> & { readonly annex: Annex
 
 export const Entry = joined(Unsigned, struct({ signature: Signature }));
 export type Entry = Infer<typeof Entry>;
+
+/** An invite's word that one user may join one stream. With a `pass` it admits once, and until that time. */
+export const Admission = struct({ invite: Key, proof: Signature, pass: option(u32) });
+export type Admission = Infer<typeof Admission>;
 
 export const Addressed = struct({ stream: Hash, entry: Entry });
 export type Addressed = Infer<typeof Addressed>;

@@ -23,6 +23,7 @@ import { SealedMarkers, Vault } from "./keys.js";
 import { ChainPart, Hint } from "./records.js";
 import {
   Channel,
+  Cover,
   Hash,
   Invite,
   Key,
@@ -68,11 +69,14 @@ export const Refusal = choice(
   "Inherited",
   "Locked",
   "Later",
+  "TimedOut",
+  "PassInvalid",
+  "NoPreview",
 );
 export type Refusal = Infer<typeof Refusal>;
 
-type Numbered = "WrongTurn" | "WrongKey" | "SlowMode" | "InviteBusy";
-/** A refusal as it is sent: that of a turn or a key comes with the right number, and that of a rate with the seconds to wait. */
+type Numbered = "WrongTurn" | "WrongKey" | "SlowMode" | "InviteBusy" | "TimedOut";
+/** A refusal as it is sent: that of a turn or a key comes with the right number, that of a rate with the seconds to wait, and a timeout with its end. */
 export type Reason =
   | Exclude<Refusal, Numbered | "Later">
   | { readonly kind: Numbered; readonly value: number }
@@ -82,7 +86,11 @@ const Reason: Codec<Reason> = {
   read(reader) {
     const kind = Refusal.read(reader);
     if (kind === "Later") return { kind, value: LaterRefusal.read(reader) };
-    return kind === "WrongTurn" || kind === "WrongKey" || kind === "SlowMode" || kind === "InviteBusy"
+    return kind === "WrongTurn" ||
+      kind === "WrongKey" ||
+      kind === "SlowMode" ||
+      kind === "InviteBusy" ||
+      kind === "TimedOut"
       ? { kind, value: u32.read(reader) }
       : kind;
   },
@@ -132,6 +140,11 @@ export const HandoffOutcome = variants({
 });
 export type HandoffOutcome = Infer<typeof HandoffOutcome>;
 
+const CoveredText = pair(string, option(Cover));
+/** A group's name and topic. */
+export const PreviewTexts = pair(CoveredText, CoveredText);
+export type PreviewTexts = Infer<typeof PreviewTexts>;
+
 export const Verdict = variants({
   Committed: { value: Header },
   Joined: {},
@@ -148,6 +161,7 @@ export const Verdict = variants({
   Current: {},
   Overloaded: {},
   Later: { value: Extension },
+  Preview: { value: struct({ header: Header, texts: PreviewTexts, members: u64, inner: Hash, extensions: Hash }) },
 });
 export type Verdict = Infer<typeof Verdict>;
 
@@ -173,7 +187,7 @@ export const Skip = struct({
   positions: struct({ start: u64, end: u64 }),
   subtrees: list(Hash, 106),
   last: variants({ Id: { value: Hash }, Header: { value: Header } }),
-  changes: list(RootChange, 7),
+  changes: list(RootChange, 9),
 });
 export type Skip = Infer<typeof Skip>;
 
@@ -204,6 +218,7 @@ const Listing = variants({
   Bans: { value: list(token(u64), TOKENS_MAX) },
   Invites: { value: list(token(Invite), TOKENS_MAX) },
   Channels: { value: list(token(Channel), TOKENS_MAX) },
+  Timeouts: { value: list(token(u32), TOKENS_MAX) },
 });
 
 export const Step = variants({

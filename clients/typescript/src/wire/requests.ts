@@ -1,7 +1,7 @@
 // The formats of what a client sends.
 
 import { choice, type Infer, list, option, pair, string, struct, UNUSED, u32, u64, variants } from "./bcs.js";
-import { Addressed, Head } from "./entries.js";
+import { Addressed, Admission, Head } from "./entries.js";
 import { Extension, Extensions } from "./extensions.js";
 import { Attestation, Parcel, Statement } from "./frames.js";
 import { Certificate, Deposit, HomeProof, Recall, Relisting, Unregistration } from "./keys.js";
@@ -65,7 +65,7 @@ export type Want = Infer<typeof Want>;
 export const TailMode = choice("Full", "Messages", "Heads");
 export type TailMode = Infer<typeof TailMode>;
 
-export const MapName = choice("Roster", "Bans", "Invites", "Channels");
+export const MapName = choice("Roster", "Bans", "Invites", "Channels", "Timeouts");
 export type MapName = Infer<typeof MapName>;
 
 export const Operation = variants({
@@ -88,6 +88,7 @@ export const Operation = variants({
   Members: { want: Want, users: list(Key) },
   Check: { held: Hash, channels: list(Hash) },
   Later: { value: Extension },
+  Preview: { value: Admission },
 });
 export type Operation = Infer<typeof Operation>;
 

@@ -132,7 +132,8 @@ export type Member = Infer<typeof Member>;
 export const InviteTerms = struct({ expires: u32, uses: option(u32) });
 export type InviteTerms = Infer<typeof InviteTerms>;
 
-const USES = { Link: {}, Offer: {}, Gated: { gate: struct({ is_paused: bool, per_minute: option(u32) }) } };
+const Gate = struct({ is_paused: bool, per_minute: option(u32) });
+const USES = { Link: {}, Offer: {}, Gated: { gate: Gate }, Lasting: { gate: Gate } };
 
 /** The commit that made an invite. The key of an offer is the user's, and not a link's. */
 const Origin = struct({
@@ -151,13 +152,17 @@ export const Invite = reshaped(
       expires,
       uses,
       origin: added ? { maker: added.maker, position: added.position, is_offer: use?.kind === "Offer" } : null,
-      gate: use?.kind === "Gated" ? use.gate : { is_paused: false, per_minute: null },
+      gate: {
+        ...(use && "gate" in use ? use.gate : { is_paused: false, per_minute: null }),
+        is_lasting: use?.kind === "Lasting",
+      },
       ...later,
     };
   },
   ({ expires, uses, origin, gate, extensions }) => {
     const old = { kind: origin?.is_offer ? "Offer" : "Link" } as const;
-    const known = gate.is_paused || gate.per_minute !== null ? ({ kind: "Gated", gate } as const) : old;
+    const isGated = gate.is_lasting || gate.is_paused || gate.per_minute !== null;
+    const known = isGated ? ({ kind: gate.is_lasting ? "Lasting" : "Gated", gate } as const) : old;
     const use = extensions?.length ? ({ kind: "Extended", extensions, use: known } as const) : known;
     return { expires, end: [uses, origin ? { ...origin, use } : undefined] as const };
   },
@@ -175,7 +180,7 @@ const RulesIn3 = struct({
   closed: bool,
 });
 /** Who may do what in a stream. docs/moderation.md explains each. */
-export type Rules = Infer<typeof RulesIn3> & { readonly locked: boolean };
+export type Rules = Infer<typeof RulesIn3> & { readonly locked: boolean; readonly previewed: boolean };
 export const NO_RULES: Rules = {
   read_only: false,
   slow_s: 0,
@@ -184,9 +189,10 @@ export const NO_RULES: Rules = {
   heir: null,
   closed: false,
   locked: false,
+  previewed: false,
 };
 
-const AddedIn4 = struct({ locked: bool, extensions: Extensions });
+const AddedIn4 = struct({ locked: bool, previewed: bool, extensions: Extensions });
 const AddedIn3 = struct({
   losses: list(Position, 1024),
   name: ending(Naming, AddedIn4),
@@ -214,12 +220,12 @@ export const Settings = reshaped(
       closed: in2?.[0] ?? null,
       losses: in3?.losses ?? [],
       namings: [in3?.name[0] ?? null, in3?.topic ?? null] as const,
-      rules: in3 ? { ...in3.rules, locked: in4?.locked ?? false } : NO_RULES,
+      rules: in3 ? { ...in3.rules, locked: in4?.locked ?? false, previewed: in4?.previewed ?? false } : NO_RULES,
       extensions: in4?.extensions ?? [],
     };
   },
   ({ seal, format, closed, losses, namings: [name, topic], rules, extensions, ...rest }) => {
-    const in4 = format > FORMAT_3 ? { locked: rules.locked, extensions } : undefined;
+    const in4 = format > FORMAT_3 ? { locked: rules.locked, previewed: rules.previewed, extensions } : undefined;
     const in3 = format > FORMAT_2 ? { losses, name: [name, in4] as const, topic, rules } : undefined;
     return { ...rest, end: [seal, format > FORMAT_1 ? ([closed, in3] as const) : undefined] as const };
   },
@@ -238,7 +244,7 @@ export type Channel = Infer<typeof Channel>;
 
 export const FirstRoots = struct({ settings: Hash, roster: Hash, members: u64, bans: Hash, invites: Hash });
 
-/** The parts of a state root. The last three are zero before format 4, and one that is zero is neither sent nor hashed. */
+/** The parts of a state root. All after the invites are zero before format 4, and one that is zero is neither sent nor hashed. */
 export type Roots = Infer<typeof FirstRoots> & {
   /** The root of the group's list of channels. */
   readonly channels: Hash;
@@ -246,6 +252,10 @@ export type Roots = Infer<typeof FirstRoots> & {
   readonly citation: bigint;
   /** The hash of the parts that later releases add. */
   readonly extensions: Hash;
+  /** The root of the group's timeouts. */
+  readonly timeouts: Hash;
+  /** The hash of the name and the topic alone, while the group is previewed. */
+  readonly preview: Hash;
 };
 
 /** The highest byte of the encoded count of members says which of the later parts follow. */
@@ -255,22 +265,32 @@ export const Roots: Codec<Roots> = {
   read(reader) {
     const first = FirstRoots.read(reader);
     const flags = first.members / MEMBERS_END;
-    check(flags < 8n, "Malformed");
+    check(flags < 32n, "Malformed");
     const part = <T>(flag: bigint, codec: Codec<T>, zero: T) => {
       const value = flags & flag ? codec.read(reader) : zero;
       check(!(flags & flag) || value !== zero, "Malformed");
       return value;
     };
-    const later = { channels: part(1n, Hash, ZERO), citation: part(2n, u64, 0n), extensions: part(4n, Hash, ZERO) };
+    const later = {
+      channels: part(1n, Hash, ZERO),
+      citation: part(2n, u64, 0n),
+      extensions: part(4n, Hash, ZERO),
+      timeouts: part(8n, Hash, ZERO),
+      preview: part(16n, Hash, ZERO),
+    };
     return { ...first, members: first.members % MEMBERS_END, ...later };
   },
   write(writer, roots) {
-    const { channels, citation, extensions } = roots;
-    const flags = (channels === ZERO ? 0n : 1n) | (citation === 0n ? 0n : 2n) | (extensions === ZERO ? 0n : 4n);
+    const { channels, citation, extensions, timeouts, preview } = roots;
+    const flag = (bit: bigint, part: Hash) => (part === ZERO ? 0n : bit);
+    const flags =
+      flag(1n, channels) | (citation === 0n ? 0n : 2n) | flag(4n, extensions) | flag(8n, timeouts) | flag(16n, preview);
     FirstRoots.write(writer, { ...roots, members: (roots.members % MEMBERS_END) + flags * MEMBERS_END });
     if (flags & 1n) Hash.write(writer, channels);
     if (flags & 2n) u64.write(writer, citation);
     if (flags & 4n) Hash.write(writer, extensions);
+    if (flags & 8n) Hash.write(writer, timeouts);
+    if (flags & 16n) Hash.write(writer, preview);
   },
 };
 
@@ -282,6 +302,8 @@ export const RootChange = variants({
   Channels: { value: Hash },
   Citation: { value: u64 },
   Extensions: { value: Hash },
+  Timeouts: { value: Hash },
+  Preview: { value: Hash },
 });
 export type RootChange = Infer<typeof RootChange>;
 

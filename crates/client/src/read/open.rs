@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use guildhall_protocol::limits::{MESSAGE_BYTES_MAX, SNAPSHOT_STREAMS_MAX};
 use guildhall_protocol::verify::{Commit, VerifiedSnapshot, VerifiedStream, Verifier};
 use guildhall_protocol::{
-    Addressed, Ask, Content, Frame, Modes, Open, Operation, Problem, PublicKey, Refusal, Request,
-    SecretKey, StreamId, TailMode, Want, Window, index_of,
+    Addressed, Admission, Annex, Ask, Frame, Modes, Open, Operation, Problem, PublicKey, Refusal,
+    Request, StreamId, TailMode, Want, Window, index_of,
 };
 
 use crate::ask::{Asker, LIFETIME_S, is_correction};
@@ -31,7 +31,7 @@ const SLOT_BYTES: u64 = 256;
 pub(crate) struct Opener {
     joins: Vec<Addressed>,
     /// What the joins are signed from, and signed again for a corrected time or turn.
-    pub invites: Vec<(StreamId, SecretKey)>,
+    pub invites: Vec<(StreamId, Admission)>,
     pub windows: BTreeMap<StreamId, Window>,
     /// Whether those are left out of the request.
     is_bare: bool,
@@ -216,17 +216,20 @@ impl Opener {
         Ok(Opened { snapshot, pages, connection, breaks: self.breaks })
     }
 
+    /// It ends no later than its pass, unless the authority has signed that this `is_over`. It is then
+    /// refused for that, in an answer that shows whether an earlier signing has landed.
     fn sign_join(
         group: &Group,
-        (stream, invite): &(StreamId, SecretKey),
-        turn: u32,
-        after: u32,
+        (stream, admission): &(StreamId, Admission),
+        (turn, after): (u32, u32),
+        is_over: bool,
     ) -> Addressed {
         let (client, id) = (group.client(), group.id());
         let profile = if *stream == id.stream() { client.profile() } else { Default::default() };
-        let content = Content::join(id, *stream, invite, client.user(), profile);
         let deadline = group.guess_time().saturating_add(LIFETIME_S).max(after.saturating_add(1));
-        group.sign_until(*stream, content, deadline, Some(turn))
+        let deadline = admission.pass.filter(|_| !is_over).map_or(deadline, |it| it.min(deadline));
+        let annex = Annex { turn: Some(turn), pass: admission.pass, ..Annex::default() };
+        group.sign_with(*stream, admission.join(profile), deadline, annex)
     }
 
     /// Takes the verdict on a join that was sent. Returns a refusal that signing it anew has mended.
@@ -244,7 +247,10 @@ impl Opener {
             (Refusal::WrongTurn(turn), _) | (_, turn) => (turn, 0),
         };
         if let Some(index) = self.joins.iter().position(|join| join == sent) {
-            self.joins[index] = Self::sign_join(group, &self.invites[index], turn, after);
+            let is_over = refusal == Some(Refusal::DeadlinePassed)
+                && sent.entry.annex.pass.is_some_and(|until| until <= sent.entry.deadline);
+            self.joins[index] =
+                Self::sign_join(group, &self.invites[index], (turn, after), is_over);
         }
         refusal
     }
@@ -279,7 +285,8 @@ impl Question for Opener {
         via: Option<PublicKey>,
     ) -> Result<(Request, Self::Sent), Error> {
         if self.joins.is_empty() {
-            self.joins = self.invites.iter().map(|it| Self::sign_join(group, it, 0, 0)).collect();
+            self.joins =
+                self.invites.iter().map(|it| Self::sign_join(group, it, (0, 0), false)).collect();
         }
         self.joins
             .iter()

@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 
 use guildhall_protocol::limits::ENTRIES_MAX;
-use guildhall_protocol::verify::VerifiedSnapshot;
-use guildhall_protocol::{InviteLink, Refusal, SecretKey, StreamId, TailMode, Window};
+use guildhall_protocol::verify::{VerifiedPreview, VerifiedSnapshot};
+use guildhall_protocol::{Admission, InviteLink, Operation, Refusal, StreamId, TailMode, Window};
 
+use crate::query::Query;
+use crate::question::Routing;
 use crate::read::open::Opener;
 use crate::session::delivery::Delivery;
 use crate::{Client, Error, Group, Selection, Session};
@@ -32,6 +34,21 @@ impl Client {
     /// Joins by `link`. See [`Group::join`].
     pub async fn join(&self, link: &InviteLink, view: &View) -> Result<Session, Error> {
         self.invited(link).join(link, view).await
+    }
+
+    /// The name, the topic and the size of the group that `link` leads to, proven. It joins nothing, and
+    /// stores nothing. It is refused as a join would be, or with [`Refusal::NoPreview`] if the link works
+    /// and the owner shows nothing. The authority learns who has asked.
+    pub async fn preview(&self, link: &InviteLink) -> Result<VerifiedPreview, Error> {
+        let admissions = link.admissions(self.user())?;
+        let wide = admissions.into_iter().find(|(stream, _)| *stream == link.group.stream());
+        let operation = Operation::Preview(wide.ok_or(Error::InviteInvalid)?.1);
+        let group = self.invited(link);
+        group.follow_link(link).await?;
+        let mut query = Query::new(operation, Routing::Live, |verifier, ask, signed| {
+            verifier.preview(ask, signed)
+        });
+        group.exchange(&mut query).await
     }
 }
 
@@ -71,9 +88,10 @@ impl Group {
         if link.group != self.id() {
             return Err(Error::InviteInvalid);
         }
+        let admissions = link.admissions(self.client().user())?;
         self.follow_link(link).await?;
         Box::pin(self.end_late_leaves(link)).await?;
-        self.start(view, selection, link.invites.clone()).await
+        self.start(view, selection, admissions).await
     }
 
     /// Starts a session as a member. Streams that were read before continue from where they were
@@ -105,7 +123,7 @@ impl Group {
         &self,
         view: &View,
         selection: Option<Selection>,
-        invites: Vec<(StreamId, SecretKey)>,
+        invites: Vec<(StreamId, Admission)>,
     ) -> Result<Session, Error> {
         if invites.len() > ENTRIES_MAX {
             return Err(Refusal::TooLarge.into());

@@ -6,8 +6,10 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{FutureExt, TryFutureExt};
 use guildhall_protocol::limits::HINTS_MAX;
+use guildhall_protocol::verify::Receipt;
 use guildhall_protocol::{
-    Content, Hash, Hint, InviteLink, InviteTerms, Operation, SecretKey, StreamId, Time,
+    Content, Hash, Hint, InviteLink, InviteTerms, Operation, PublicKey, Refusal, Role, SecretKey,
+    StreamId, Time, Window,
 };
 
 use crate::query::Query;
@@ -49,6 +51,29 @@ impl Group {
         Error::of_all(join_all(writes).await)?;
         let (homes, _) = preparing.await?;
         Ok(self.link_with(invites, &homes))
+    }
+
+    /// As the owner, publishes an invite to the group that is the group's own: it outlasts a change of
+    /// the owner's key, and of the owner. Any moderator can still pause or revoke it.
+    pub async fn lasting_invite(
+        &self,
+        valid_for: Duration,
+        uses: Option<u32>,
+    ) -> Result<InviteLink, Error> {
+        // Or a moderator's call would fail with an invite published.
+        let own = self.read(self.id().stream(), Window::NONE).await?.stream.member().role;
+        if own != Role::Owner {
+            return Err(Refusal::NotAllowed.into());
+        }
+        let link = self.invite(&[self.id().stream()], valid_for, uses).await?;
+        self.keep_invite(link.invites[0].1.public(), true).await.map_err(Error::after_change)?;
+        Ok(link)
+    }
+
+    /// As the owner, makes the group-wide invite whose public half is `key` such a one, or undoes
+    /// that. One that has died with its maker's key or right admits again.
+    pub async fn keep_invite(&self, key: PublicKey, is_lasting: bool) -> Result<Receipt, Error> {
+        self.write(self.id().stream(), Content::KeepInvite { key, is_lasting }).await
     }
 
     /// A few members' homes and the chain's last record, by the authority's word. The homes are
@@ -107,6 +132,7 @@ impl Group {
             hints,
             invites,
             last: directory.wanted.or(directory.last()),
+            pass: None,
             web: directory.card.as_ref().and_then(|card| card.value.web.clone()),
         }
     }

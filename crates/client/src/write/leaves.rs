@@ -11,7 +11,7 @@ impl Group {
     pub(crate) async fn end_late_leaves(&self, link: &InviteLink) -> Result<(), Error> {
         let (wide, mut late) = (self.id().stream(), self.writes().record.all().to_vec());
         late.retain(|it| {
-            let is_joined = it.stream == wide || link.invites.iter().any(|to| to.0 == it.stream);
+            let is_joined = it.stream == wide || link.doors().iter().any(|to| to.0 == it.stream);
             is_joined && it.unanswered.is_some() && it.meant() == Some(&Content::Leave)
         });
         for item in late {

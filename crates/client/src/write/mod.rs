@@ -10,6 +10,7 @@ mod purges;
 pub mod repeat;
 mod retractions;
 mod submit;
+mod timeouts;
 pub mod writer;
 
 use bytes::Bytes;
@@ -95,11 +96,18 @@ impl Group {
         deadline: Time,
         turn: Option<u32>,
     ) -> Addressed {
+        self.sign_with(stream, content, deadline, Annex { turn, ..Annex::default() })
+    }
+
+    pub(crate) fn sign_with(
+        &self,
+        stream: StreamId,
+        content: Content,
+        deadline: Time,
+        annex: Annex,
+    ) -> Addressed {
         let (key, salt) = (self.client().key(), self.client().random().bytes());
-        let entry = Entry {
-            annex: Annex { turn, ..Annex::default() },
-            ..Entry::unsigned(key, salt, deadline, content)
-        };
+        let entry = Entry { annex, ..Entry::unsigned(key, salt, deadline, content) };
         Addressed { stream, entry: self.client().keyring().sign_entry(entry, self.id(), stream) }
     }
 

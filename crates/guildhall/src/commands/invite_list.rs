@@ -66,14 +66,16 @@ pub async fn run(account: &mut Account, place: &Place) -> Outcome {
             let by = maker.map_or(String::new(), |maker| format!(", by {}", names.of(&maker)));
             let rate = gate.per_minute.map_or(String::new(), |most| format!(", {most} a minute"));
             let paused = if gate.is_paused { "paused, " } else { "" };
+            let lasting = if gate.is_lasting { "the group's own, " } else { "" };
             let value = json!({
                 "invite": key, "expires": expires, "uses": uses,
                 "maker": maker, "offer": invite.is_offer(), "live": is_live,
-                "paused": gate.is_paused, "per_minute": gate.per_minute,
+                "paused": gate.is_paused, "per_minute": gate.per_minute, "lasting": gate.is_lasting,
             });
-            account
-                .output
-                .emit(value, format_args!("{} {paused}{term}, {kind}{rate}{by}", short(key)))?;
+            account.output.emit(
+                value,
+                format_args!("{} {paused}{lasting}{term}, {kind}{rate}{by}", short(key)),
+            )?;
         }
     }
     Ok(())

@@ -27,7 +27,7 @@ pub struct Pasted {
 }
 
 impl Pasted {
-    fn parse(&self) -> Outcome<InviteLink> {
+    pub fn parse(&self) -> Outcome<InviteLink> {
         let text = match self.words.join(" ") {
             text if !matches!(&*text, "" | "-") => text,
             _ => files::read_text(std::io::stdin()).cannot("read standard input")?,
@@ -54,7 +54,7 @@ impl Join {
         let group = account.open(&client, link.group, || client.invited(&link))?;
         // In a group that has been read before, the link's streams go on where they stopped, and
         // the others are left to `tail --resume`.
-        let invited = || link.invites.iter().map(|(stream, _)| *stream).collect();
+        let invited = || link.doors().into_iter().map(|(stream, _)| stream).collect();
         let selection = Selection {
             only: group.has_been_read().then(invited),
             skips_movements: true,
@@ -116,7 +116,7 @@ impl Join {
 
 /// Fails if the join has left the user out of any of the link's circles.
 fn refused_circles(link: &InviteLink, snapshot: &VerifiedSnapshot) -> Outcome {
-    let verdicts = link.invites.iter().map(|(stream, _)| *stream).zip(snapshot.refusals());
+    let verdicts = link.doors().into_iter().map(|(stream, _)| stream).zip(snapshot.refusals());
     let (circles, refusals): (Vec<_>, Vec<_>) = verdicts
         .filter(|(stream, it)| {
             snapshot.stream(*stream).is_none() && *it != Some(Refusal::AlreadyMember)
@@ -148,6 +148,19 @@ pub enum InviteCommand {
         /// How many it admits in a minute [default: any number]
         #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
         rate: Option<u32>,
+        /// As the group's owner: make it the group's own, so that it outlasts a change of your key or of the owner
+        #[arg(long, conflicts_with = "with")]
+        lasting: bool,
+    },
+    /// Turn a link into one that admits one key, once, until a time. It asks no server
+    Pass(super::door::Pass),
+    /// As the group's owner, make an invite the group's own, even one that has died with its maker's key
+    Keep {
+        #[command(flatten)]
+        invite: Named,
+        /// Have it end with its maker's key and right again
+        #[arg(long)]
+        undo: bool,
     },
     /// List a stream's invites and offers, with their makers
     List {
@@ -183,7 +196,10 @@ pub struct Named {
 impl InviteCommand {
     pub async fn run(self, account: &mut Account) -> Outcome {
         match self {
-            Self::Create { place, with, expires, uses, rate } => {
+            Self::Create { place, with, expires, uses, rate, lasting } => {
+                if lasting && place.circle.is_some() {
+                    return Err(only_the_group());
+                }
                 let visit = account.visit(&place).await?;
                 let mut streams = vec![visit.stream];
                 for circle in with {
@@ -196,7 +212,10 @@ impl InviteCommand {
                 if states.any(|stream| stream.member().role == Role::Member) {
                     return Err(Error::Refused(Refusal::NotAllowed).into());
                 }
-                let link = visit.group.invite(&streams, expires, uses).await?;
+                let link = match lasting {
+                    true => visit.group.lasting_invite(expires, uses).await?,
+                    false => visit.group.invite(&streams, expires, uses).await?,
+                };
                 // Nobody has the link yet.
                 for (stream, key) in link.invites.iter().filter(|_| rate.is_some()) {
                     let rated = visit.group.rate_invite(*stream, key.public(), rate).await;
@@ -211,6 +230,21 @@ impl InviteCommand {
                 account.output.emit(value, &link).map_err(|failure| {
                     failure.next("the invite was published, but its link is lost: create another")
                 })
+            }
+            Self::Pass(pass) => pass.run(account.output),
+            Self::Keep { invite, undo } => {
+                let visit = account.visit(&invite.place).await?;
+                let invites = named_invites(&visit, &invite.invite).await?;
+                let wide = invites.iter().find(|it| it.0 == visit.group.id().stream());
+                let receipt =
+                    visit.group.keep_invite(wide.ok_or_else(only_the_group)?.1, !undo).await?;
+                saved(account.output, if undo { "Given back" } else { "Kept" }, receipt);
+                if invites.len() > 1 && !undo {
+                    account
+                        .output
+                        .warn("the link's invites to circles still end with their maker's key");
+                }
+                Ok(())
             }
             Self::List { place } => invite_list::run(account, &place).await,
             Self::Revoke(invite) => {
@@ -231,6 +265,10 @@ impl InviteCommand {
             Self::Diagnose(link) => diagnose(account, &link.parse()?).await,
         }
     }
+}
+
+fn only_the_group() -> Failure {
+    Failure::usage("only an invite to the group can be the group's own").next("name GROUP")
 }
 
 async fn change(
@@ -304,7 +342,7 @@ async fn diagnose(account: &Account, link: &InviteLink) -> Outcome {
     output.emit(
         json!({ "authority": tenure.server, "tenure": tenure.number, "time": time }),
         format_args!(
-            "The link leads to the authority, {}. Only a join shows whether it still admits anyone.",
+            "The link leads to the authority, {}. `guildhall preview` shows whether it still admits anyone.",
             short(tenure.server)
         ),
     )

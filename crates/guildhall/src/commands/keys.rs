@@ -295,7 +295,7 @@ async fn replace(account: &mut Account, all_listed: bool) -> Outcome<String> {
         None => " in this profile's groups".into(),
     };
     Ok(format!(
-        "Your key is replaced{scope}, and your invites have ended. Groups told: {count}. On each device that you still have: guildhall key restore"
+        "Your key is replaced{scope}, and your invites have ended, but for any that are a group's own. Groups told: {count}. On each device that you still have: guildhall key restore"
     ))
 }
 

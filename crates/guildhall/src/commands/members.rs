@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use guildhall_protocol::limits::LISTING_ROWS_MAX;
+use guildhall_protocol::limits::{LISTING_ROWS_MAX, TIMEOUT_S_MAX};
 use guildhall_protocol::verify::Rows;
 use guildhall_protocol::{Content, Index, MapName, PublicKey, Role, Time};
 use serde_json::json;
@@ -45,6 +45,21 @@ pub enum MemberCommand {
     Ban(Subject),
     /// Lift a ban
     Unban(Subject),
+    /// Silence someone in all of a group's streams for a while. It outlasts a rejoin
+    Timeout {
+        /// The group
+        group: String,
+        /// A name, the start of a key, or a whole key
+        user: String,
+        /// How long, such as 10m, and at most 30d. Or `off`
+        #[arg(value_name = "TIME", value_parser = timeout)]
+        length: u32,
+    },
+    /// List a group's running timeouts
+    Timeouts {
+        /// The group
+        group: String,
+    },
     /// As the owner, make a member a moderator or a plain member
     Role {
         #[command(flatten)]
@@ -58,6 +73,11 @@ pub enum MemberCommand {
 pub enum Rank {
     Member,
     Moderator,
+}
+
+fn timeout(text: &str) -> Result<u32, &'static str> {
+    let seconds = super::values::seconds(text)?.0.unwrap_or(0);
+    (seconds <= TIMEOUT_S_MAX).then_some(seconds).ok_or("expected at most 30d")
 }
 
 /// A user in a stream.
@@ -127,6 +147,22 @@ impl MemberCommand {
                 saved_about(account.output, "Unbanned", &user, receipt);
                 Ok(())
             }
+            Self::Timeout { group, user, length: for_s } => {
+                let visit = account.visit_named(&group).await?;
+                let user = visit.find_user_or_former(&user).await?;
+                let receipt = visit
+                    .group
+                    .write(visit.stream, Content::Timeout { user: user.key, for_s })
+                    .await?;
+                saved_about(
+                    account.output,
+                    if for_s == 0 { "Lifted the timeout of" } else { "Timed out" },
+                    &user,
+                    receipt,
+                );
+                Ok(())
+            }
+            Self::Timeouts { group } => timeouts(account, &group).await,
             Self::Role { subject, role } => {
                 let role = match role {
                     Rank::Member => Role::Member,
@@ -183,6 +219,20 @@ impl fmt::Display for Row<'_> {
         let name = name.map_or("(has left the group)".into(), quoted);
         write!(formatter, "{user} {role:<9} since {} {name}", timestamp(since))
     }
+}
+
+async fn timeouts(account: &mut Account, group: &str) -> Outcome {
+    let visit = account.visit_named(group).await?;
+    let (timeouts, mut names) = (visit.group.timeouts().await?, Names::new(&visit.group));
+    names.look_up(timeouts.iter().map(|(user, _)| *user)).await?;
+    let output = account.output.until_closed();
+    for (user, until) in &timeouts {
+        let name = names.get(user);
+        let shown = name.map_or("(is not in the group)".into(), quoted);
+        let line = format_args!("{user} until {} {shown}", timestamp(*until));
+        output.emit(json!({ "user": user, "name": name, "until": until }), line)?;
+    }
+    Ok(())
 }
 
 async fn bans(account: &mut Account, place: &Place) -> Outcome {

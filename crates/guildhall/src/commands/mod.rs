@@ -4,6 +4,7 @@ mod admin;
 mod audit;
 mod backup;
 mod channels;
+mod door;
 mod founding;
 mod front_status;
 mod governance;
@@ -131,6 +132,8 @@ enum UserCommand {
     Identity(identity::IdentityCommand),
     /// Join a group or a circle by an invite link, and show the first screen
     Join(invites::Join),
+    /// Show the name, topic and size of a link's group, and whether the link works. It joins nothing
+    Preview(invites::Pasted),
     #[command(flatten)]
     Messages(messages::MessageCommand),
     /// Show the newest commits, and follow new ones
@@ -148,7 +151,7 @@ enum UserCommand {
     /// Create and list circles, which only their own members can see
     #[command(subcommand)]
     Circle(groups::CircleCommand),
-    /// Create, list, pause, revoke and diagnose invites
+    /// Create, list, pause, revoke and diagnose invites, and give out passes
     #[command(subcommand)]
     Invite(invites::InviteCommand),
     #[command(flatten)]
@@ -238,6 +241,7 @@ impl UserCommand {
         match self {
             Self::Identity(command) => command.run(account).await,
             Self::Join(command) => command.run(account).await,
+            Self::Preview(link) => door::preview(account, &link).await,
             Self::Messages(command) => command.run(account).await,
             Self::Tail(command) => command.run(account).await,
             Self::History(command) => command.run(account).await,

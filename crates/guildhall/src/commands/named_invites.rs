@@ -25,7 +25,7 @@ pub async fn named_invites(visit: &Visit, wanted: &str) -> Outcome<Vec<(StreamId
                 Failure::usage("that link is to another group").next("see `guildhall group list`")
             );
         }
-        return Ok(link.invites.iter().map(|(stream, key)| (*stream, key.public())).collect());
+        return Ok(link.doors());
     }
     let found = visit.find("invite", wanted, visit.stream, MapName::Invites, "invite list PLACE");
     let key = found.await?.key;

@@ -41,6 +41,9 @@ pub struct SettingsCommand {
     /// As the owner: whether only you may set the retention and make large purges
     #[arg(long, value_name = "BOOL")]
     guarded: Option<bool>,
+    /// As the group's owner: whether a link shows its name, topic and size before a join
+    #[arg(long, value_name = "BOOL")]
+    preview: Option<bool>,
     /// As a circle's owner: the member who gets it if you go
     #[arg(long, value_name = "USER")]
     heir: Option<String>,
@@ -85,9 +88,11 @@ impl SettingsCommand {
             None if heir.is_some() => {
                 return Err(Failure::usage("only a circle has an heir").next("name GROUP/CIRCLE"));
             }
-            Some(_) if self.circles.is_some() => {
-                return Err(Failure::usage("who makes circles is a setting of the group")
-                    .next("name GROUP"));
+            Some(_) if self.circles.is_some() || self.preview.is_some() => {
+                return Err(Failure::usage(
+                    "the preview, and who makes circles, are settings of the group",
+                )
+                .next("name GROUP"));
             }
             _ => {}
         }
@@ -97,6 +102,7 @@ impl SettingsCommand {
             self.circles.map(|who| Rule::NoCircles(who == Who::Moderators)),
             self.guarded.map(Rule::Guarded),
             heir.map(Rule::Heir),
+            self.preview.map(Rule::Previewed),
         ];
         let single = [
             self.name.map(Setting::Name),
@@ -171,6 +177,7 @@ fn show(output: Output, settings: &Settings, is_circle: bool) -> Outcome {
             format!("circles    {circles}"),
             format!("closed     {}", rules.closed),
             format!("locked     {}", rules.locked),
+            format!("preview    {}", rules.previewed),
         ],
     };
     let key_lines = keys.iter().map(|(name, value)| {
@@ -192,6 +199,7 @@ fn show(output: Output, settings: &Settings, is_circle: bool) -> Outcome {
         "circles": (!is_circle).then_some(circles),
         "closed": (!is_circle).then_some(rules.closed),
         "locked": (!is_circle).then_some(rules.locked),
+        "preview": (!is_circle).then_some(rules.previewed),
     });
     output.emit_lines(value, lines.into_iter().chain(own_lines).chain(key_lines))
 }

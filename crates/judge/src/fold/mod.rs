@@ -36,8 +36,10 @@ pub enum Breach {
     EarlyExpiry,
     /// A user came to have another recovery key, or a signing key that they had replaced.
     StolenKey,
-    /// It broke one of the stream's [`Rules`], or an invite's pause or rate.
+    /// It broke one of the stream's [`Rules`], an invite's pause or rate, or its author's timeout.
     BrokenRule,
+    /// A pass admitted someone late, or a second time.
+    SpentPass,
     /// In a channel, its author was not in the group by its citation.
     Stranger,
     /// Its citation fell, lies beyond the group-wide stream, or is from before the channel was listed.
@@ -48,9 +50,11 @@ impl Breach {
     pub fn rule(self) -> Rule {
         match self {
             Self::SecondJoin | Self::RepeatedEntry => Rule::Once,
-            Self::BannedJoin | Self::DeadInvite | Self::NoConsent | Self::StolenKey => {
-                Rule::Private
-            }
+            Self::BannedJoin
+            | Self::DeadInvite
+            | Self::SpentPass
+            | Self::NoConsent
+            | Self::StolenKey => Rule::Private,
             Self::EarlyExpiry => Rule::Timely,
             Self::Stranger => Rule::Private,
             Self::BrokenRule | Self::FalseCitation => Rule::Fold,
@@ -76,6 +80,10 @@ pub struct State<'a> {
     bans_root: MapRoot,
     invites_root: MapRoot,
     channels: channels::Channels,
+    /// When each ends.
+    timeouts: FxHashMap<UserNumber, u32>,
+    timeouts_root: MapRoot,
+    passes: FxHashSet<(UserNumber, Digest, u32)>,
     /// The users whose rows have changed, for the caller to take.
     pub changed: Vec<UserNumber>,
     /// Each breach so far, with its position.
@@ -101,6 +109,9 @@ impl<'a> State<'a> {
             bans_root,
             invites_root,
             channels: Default::default(),
+            timeouts: Default::default(),
+            timeouts_root: Default::default(),
+            passes: Default::default(),
             changed,
             breaches,
         }
@@ -122,6 +133,7 @@ impl<'a> State<'a> {
             bans: digest(&self.bans_root.root()),
             invites: digest(&self.invites_root.root()),
             channels: digest(&self.channels.root.root()),
+            timeouts: digest(&self.timeouts_root.root()),
         }
     }
 
@@ -142,7 +154,12 @@ impl<'a> State<'a> {
             }
             Fact::Channel(ref change) => self.channels.apply(position, change),
             Fact::Set(setting) => self.set(setting, position),
-            Fact::Join { user, invite, ref profile } => {
+            Fact::Join { user, invite, ref profile, pass } => {
+                if pass
+                    .is_some_and(|until| until < time || !self.passes.insert((user, invite, until)))
+                {
+                    self.breaches.push((position, Breach::SpentPass));
+                }
                 self.use_invite(invite, false, place);
                 self.admit(user, Role::Member, profile, place);
             }
@@ -201,6 +218,10 @@ impl<'a> State<'a> {
             Fact::RateInvite(key, per_minute) => {
                 self.change_invite(key, |it| Admission { per_minute, ..it })
             }
+            Fact::KeepInvite(key, is_lasting) => {
+                self.change_invite(key, |it| Admission { is_lasting, ..it })
+            }
+            Fact::Timeout(user, for_s) => self.time_out(user, time, for_s),
             Fact::Heir(user) => self.settings.rules.heir = user.map(|user| self.names.key(user)),
             Fact::Revoke(invite) => self.remove_invite(invite),
             Fact::Keyed(ref keyed) => {
@@ -357,9 +378,19 @@ impl<'a> State<'a> {
         };
     }
 
-    /// From format 2 on, an invite dies with its maker's right to invite.
+    fn time_out(&mut self, user: UserNumber, time: u32, for_s: u32) {
+        for (ended, _) in self.timeouts.extract_if(|_, until| *until <= time) {
+            self.timeouts_root.set(&self.names.key(ended), None);
+        }
+        let (key, until) = (self.names.key(user), time + for_s);
+        self.timeouts_root.set(&key, Some(map::leaf(&key, &until)));
+        self.timeouts.insert(user, until);
+    }
+
+    /// From format 2 on, an invite dies with its maker's right to invite, unless it is the group's own.
     fn admits(&self, admission: &Admission, time: u32) -> bool {
-        time <= admission.invite.expires && !(admission.is_orphaned && self.settings.format > 1)
+        let is_dead = admission.is_orphaned && !admission.is_lasting && self.settings.format > 1;
+        time <= admission.invite.expires && !is_dead
     }
 
     fn use_invite(&mut self, key: Digest, is_offer: bool, (position, time): (u64, u32)) {

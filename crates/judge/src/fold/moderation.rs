@@ -19,6 +19,7 @@ pub struct Rules {
     pub heir: Option<Key>,
     pub closed: bool,
     pub locked: bool,
+    pub previewed: bool,
 }
 
 #[derive(Default)]
@@ -52,7 +53,14 @@ impl State<'_> {
         let rules = self.settings.rules;
         let role = author.and_then(|author| Some(self.row(author)?.role));
         let is_guarded = rules.guarded && role == Some(Role::Moderator);
+        let until = author.and_then(|author| self.timeouts.get(&author));
+        let is_silenced = until.is_some_and(|until| time < *until) && role != Some(Role::Owner);
         match if let Keyed(keyed) = fact { &keyed.1 } else { fact } {
+            Message | SetName(..) | SetProfile(..) if is_silenced => false,
+            Timeout(user, _) => {
+                role > Some(Role::Member) && role > self.row(*user).map(|it| it.role)
+            }
+            KeepInvite(..) | Set(Setting::Previewed(_)) => role == Some(Role::Owner),
             Message | SetName(..) | SetProfile(..) | Join { .. } | Invite(_) if rules.closed => {
                 false
             }

@@ -65,6 +65,7 @@ impl Settings {
             Setting::Guarded(is_on) => self.rules.guarded = is_on,
             Setting::Closed(is_on) => self.rules.closed = is_on,
             Setting::Locked(is_on) => self.rules.locked = is_on,
+            Setting::Previewed(is_on) => self.rules.previewed = is_on,
             Setting::KeysOpen(open) => self.keys_open = open,
             Setting::Key { name, value: Some(value) } => _ = self.keys.insert(name, value),
             Setting::Key { name, value: None } => _ = self.keys.remove(&name),
@@ -79,6 +80,8 @@ const NAMED: u8 = 3;
 const STRIPPED: u8 = 1;
 /// The same for a member with a recovery key.
 const KEYED: u8 = 4;
+/// The kind of an invite that is the group's own.
+const LASTING: u8 = 3;
 
 fn leaf(
     key: &Key,
@@ -152,18 +155,28 @@ pub(super) struct Admission {
     pub is_orphaned: bool,
     pub is_paused: bool,
     pub per_minute: Option<u32>,
+    pub is_lasting: bool,
 }
 
 impl Admission {
     pub fn new(invite: Invite, position: u64, is_offer: bool) -> Self {
-        Self { invite, position, is_offer, is_orphaned: false, is_paused: false, per_minute: None }
+        Self {
+            invite,
+            position,
+            is_offer,
+            is_orphaned: false,
+            is_paused: false,
+            per_minute: None,
+            is_lasting: false,
+        }
     }
 
     /// A row names its maker only from format 2 on.
     pub fn leaf(&self, maker: Option<Key>) -> Hash {
         let Self { invite: Invite { key, expires, uses, .. }, position, is_offer, .. } = self;
-        if self.is_paused || self.per_minute.is_some() {
-            let gated = |maker| (maker, position, EXTENDED, self.is_paused, self.per_minute);
+        if self.is_lasting || self.is_paused || self.per_minute.is_some() {
+            let kind = if self.is_lasting { LASTING } else { EXTENDED };
+            let gated = |maker| (maker, position, kind, self.is_paused, self.per_minute);
             return leaf(key, expires, uses, maker.map(gated));
         }
         leaf(key, expires, uses, maker.map(|maker| (maker, position, is_offer)))

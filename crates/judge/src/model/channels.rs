@@ -13,6 +13,8 @@ pub(super) struct Rights {
     pub roles: FxHashMap<UserNumber, Vec<(u64, Role)>>,
     archived: FxHashMap<Key, Vec<(u64, bool)>>,
     rules: Vec<(u64, Rules)>,
+    /// When each user's timeout ends.
+    pub timeouts: FxHashMap<UserNumber, Vec<(u64, u32)>>,
 }
 
 impl StreamModel<'_> {
@@ -99,7 +101,9 @@ impl StreamModel<'_> {
         let role = self.rights.roles.get(&author).and_then(|roles| latest(roles, cited));
         let is_staff = role > Some(Role::Member);
         let rules = latest(&self.rights.rules, cited).unwrap_or_default();
+        let until = self.rights.timeouts.get(&author).and_then(|ends| latest(ends, cited));
         let is_allowed = match slot.fact {
+            Fact::Message if Some(slot.time) < until && role != Some(Role::Owner) => false,
             Fact::Message => !is_archived && !rules.closed && (is_staff || !is_read_only),
             Fact::Purge(ref ranges) => {
                 is_staff || matches!(&ranges[..], [one] if one.end - one.start == 1)

@@ -71,6 +71,7 @@ pub enum Setting {
     Guarded(bool),
     Closed(bool),
     Locked(bool),
+    Previewed(bool),
 }
 
 /// A change to a group's list of channels.
@@ -99,6 +100,8 @@ pub enum Fact {
         user: UserNumber,
         invite: Digest,
         profile: Stated,
+        /// When its pass ends, if it is by one.
+        pass: Option<u32>,
     },
     /// Only in format 1.
     Add(UserNumber),
@@ -148,6 +151,9 @@ pub enum Fact {
     Heir(Option<UserNumber>),
     PauseInvite(Digest, bool),
     RateInvite(Digest, Option<u32>),
+    KeepInvite(Digest, bool),
+    /// For so many seconds. 0 lifts one.
+    Timeout(UserNumber, u32),
     /// The first commit of a tenure that went on from a copy. Earlier tenures' are gone from this position on.
     Loss {
         tenure: u32,

@@ -38,11 +38,12 @@ pub struct Values {
     pub members: u32,
     /// See [`crate::fold::Settings::digest`].
     pub settings: Digest,
-    /// The roots of the four maps.
+    /// The roots of the five maps.
     pub roster: Digest,
     pub bans: Digest,
     pub invites: Digest,
     pub channels: Digest,
+    pub timeouts: Digest,
 }
 
 /// One stream in a snapshot.

@@ -1,4 +1,4 @@
-//! What the group-wide stream shuts in the circles: a lockdown, and the links that it has stopped.
+//! What the group-wide stream shuts in the circles: a lockdown, timeouts, and the links that it has stopped.
 //!
 //! Only dates order the commits of two streams, so one in the very second of a change is let pass.
 
@@ -30,6 +30,9 @@ impl Shut {
 #[derive(Default)]
 pub struct Doors {
     lockdown: Shut,
+    timeouts: FxHashMap<UserNumber, Shut>,
+    /// All who have ever owned the group, whom no timeout may have held.
+    owners: FxHashSet<UserNumber>,
     /// All who have ever governed the group. Unknown unless it was read from its start.
     governors: Option<FxHashSet<UserNumber>>,
     /// By maker and tag.
@@ -54,6 +57,11 @@ impl Doors {
                     links.extend(invite.tags.map(|[own, _]| (key, (invite.maker, own))));
                 }
                 Fact::Set(Setting::Locked(is_on)) => doors.lockdown.set(*is_on, *time),
+                &Fact::Timeout(user, for_s) => {
+                    let spans = &mut doors.timeouts.entry(user).or_default().0;
+                    spans.last_mut().into_iter().for_each(|last| last.end = last.end.min(*time));
+                    spans.push(time + 1..time + for_s);
+                }
                 Fact::Create { owner, .. } => {
                     doors.governors = Some(FxHashSet::from_iter([*owner]))
                 }
@@ -61,6 +69,9 @@ impl Doors {
                     doors.governors.iter_mut().for_each(|all| _ = all.insert(*user));
                 }
                 _ => {}
+            }
+            if let Fact::PassOwnership { to, .. } = fact {
+                doors.owners.insert(*to);
             }
         }
         doors
@@ -93,6 +104,11 @@ impl Doors {
             if is_plain && self.lockdown.at(*time) {
                 found.push((place, "a plain member added to it during a lockdown"));
             }
+            let enters = matches!(unkeyed(fact), Fact::Join { .. } | Fact::Accept(_));
+            let speaker = adder.filter(|user| !enters && !self.owners.contains(user));
+            if speaker.and_then(|user| self.timeouts.get(&user)).is_some_and(|it| it.at(*time)) {
+                found.push((place, "someone added to it during their timeout"));
+            }
         }
         found
     }
@@ -118,7 +134,8 @@ fn what_comes_through_a_shut_door_is_named_and_nothing_else() {
         )
     };
     let profile = || crate::record::Stated::Blank;
-    let join = |key| Fact::Join { user: 1, invite: digest(&[key; 32]), profile: profile() };
+    let join =
+        |key| Fact::Join { user: 1, invite: digest(&[key; 32]), profile: profile(), pass: None };
     let create =
         Fact::Create { owner: 0, name: 0, full_history: true, format: 4, profile: profile() };
     let doors = Doors::of(&[
@@ -127,6 +144,8 @@ fn what_comes_through_a_shut_door_is_named_and_nothing_else() {
         slot(10, 0, Fact::Revoke(digest(&[1; 32]))),
         slot(20, 0, Fact::Set(Setting::Locked(true))),
         slot(30, 0, Fact::Set(Setting::Locked(false))),
+        slot(40, 0, Fact::Timeout(1, 100)),
+        slot(50, 0, Fact::Timeout(1, 0)),
     ]);
     let found = doors.breaches(&[
         slot(0, 0, invite(2, [[2; 8], [1; 8]])),
@@ -137,6 +156,9 @@ fn what_comes_through_a_shut_door_is_named_and_nothing_else() {
         slot(21, 0, Fact::Message),
         slot(21, 1, Fact::Message),
         slot(30, 1, Fact::Message),
+        slot(41, 1, Fact::Message),
+        slot(41, 1, join(3)),
+        slot(50, 1, Fact::Message),
     ]);
-    assert_eq!(Vec::from_iter(found.iter().map(|it| it.0)), [3, 6]);
+    assert_eq!(Vec::from_iter(found.iter().map(|it| it.0)), [3, 6, 8]);
 }

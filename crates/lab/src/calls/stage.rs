@@ -69,7 +69,7 @@ impl Stage {
         Ok(Self {
             binary: binary.into(),
             directory: directory.into(),
-            link: InviteLink { group, tenure, hints, invites, last: None, web: None },
+            link: InviteLink { group, tenure, hints, invites, last: None, web: None, pass: None },
             members: plan.members(0).iter().map(|user| keys.public(*user)).collect(),
             // The seeded history ends with each home's card.
             length: starting.streams[0].length + homes.len() as u64,

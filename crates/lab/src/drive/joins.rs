@@ -32,6 +32,7 @@ impl World {
             streams.map(|stream| (self.stream_id(*stream), self.keys.invite(*stream).clone()));
         let last = self.governance[group as usize].read().chain.tenure(tenure).map(|it| it.record);
         InviteLink {
+            pass: None,
             group: self.group_id(group),
             tenure,
             hints,

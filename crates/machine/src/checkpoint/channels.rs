@@ -1,30 +1,44 @@
-//! The table of a group-wide stream's [`Channels`], which it has from its first one on.
+//! The table of what only a group-wide stream has: its [`Channels`] and its timeouts. It begins with
+//! the first of either.
 //!
-//! The list is the table's header, which each change replaces, so no purged name lingers in a row.
+//! The list of channels is the table's header, which each change replaces, so no purged name lingers in a row.
+//!
+//! [`Channels`]: guildhall_protocol::Channels
 
-use guildhall_protocol::{Channels, encode};
+use guildhall_protocol::{State, encode};
 use guildhall_store::{Batch, Space, Store, StoreError};
 use imbl::OrdMap;
 
+use super::seconds;
 use super::table::{self, fold, rows};
 
+fn is_stored(store: &dyn Store, space: Space) -> bool {
+    [space, seconds::second(space)].iter().any(|it| !store.lengths(*it, 0..1).is_empty())
+}
+
 /// `old` is what the store holds, if that is to be built on.
-pub fn save(
-    output: (&dyn Store, &mut Batch),
-    space: Space,
-    old: Option<&Channels>,
-    new: &Channels,
-) {
-    let version = |it: &Channels| (it.rows.root(), it.past.len());
-    if !new.rows.is_empty() && old.map(version) != Some(version(new)) {
-        let changes = |old: Option<&Channels>| {
-            encode(&rows(old.map_or(&OrdMap::new(), |it| &it.past), &new.past))
+pub fn save(output: (&dyn Store, &mut Batch), space: Space, old: Option<&State>, new: &State) {
+    let version =
+        |it: &State| (it.channels.rows.root(), it.channels.past.len(), it.timeouts.root());
+    let empty = State::default();
+    if version(old.unwrap_or(&empty)) != version(new) || old.is_none() && is_stored(output.0, space)
+    {
+        let changes = |old: Option<&State>| {
+            let old = old.unwrap_or(&empty);
+            let past = rows(&old.channels.past, &new.channels.past);
+            encode(&(past, new.timeouts.changes_from(&old.timeouts)))
         };
-        table::save(output, space, &new.rows, old, changes);
+        table::save(output, space, &new.channels.rows, old, changes);
     }
 }
 
-pub fn load(store: &dyn Store, space: Space) -> Result<Channels, StoreError> {
-    let (list, changes) = table::load(store, space)?;
-    Ok((list, fold(changes).collect::<OrdMap<_, _>>()).into())
+/// Gives `state` what is stored, if anything is.
+pub fn load(store: &dyn Store, space: Space, state: &mut State) -> Result<(), StoreError> {
+    if is_stored(store, space) {
+        let (list, changes): (_, Vec<(_, _)>) = table::load(store, space)?;
+        let (past, timeouts): (Vec<_>, Vec<_>) = changes.into_iter().collect();
+        state.channels = (list, fold(past).collect::<OrdMap<_, _>>()).into();
+        state.timeouts = fold(timeouts).collect();
+    }
+    Ok(())
 }

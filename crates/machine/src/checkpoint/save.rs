@@ -179,12 +179,7 @@ impl Saver<'_> {
             self.saved.to_erase.extend(spaces);
         }
         names::save(&mut self.tables, names, old_names, new.state());
-        channels::save(
-            self.output(),
-            listed,
-            old.map(|it| &it.state().channels),
-            &new.state().channels,
-        );
+        channels::save(self.output(), listed, old.map(|it| it.state()), new.state());
         let mut header = new.save();
         let State { roster, bans, invites, .. } = &mut header.state;
         drop((take(roster), take(bans), take(invites)));

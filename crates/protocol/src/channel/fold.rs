@@ -81,6 +81,12 @@ impl Citation<'_> {
         require(joined < self.size, Refusal::NoAccess)?;
         require(keys.admit(entry.keys()), Refusal::WrongKey(keys.number))?;
         let is_archived = self.is_archived(group, place)?;
+        let Some(Standing::Timeout(until)) =
+            self.find(group, Subject::Timeout(entry.author), place)
+        else {
+            return Err(Refusal::NoAccess);
+        };
+        crate::timeouts::allow(until, (&entry.content, place.time), || Some(role))?;
         rules.allow_in_circle(&entry.content, || Some(role))?;
         require(!(is_archived && entry.content.adds()), Refusal::Archived)?;
         Ok((role, *rules))

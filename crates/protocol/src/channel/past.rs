@@ -13,6 +13,7 @@ pub enum Subject {
     Member(PublicKey),
     Channel(StreamId),
     Rules,
+    Timeout(PublicKey),
 }
 
 /// What held of a [`Subject`] until one group-wide commit, and that commit's time. It is kept from
@@ -25,6 +26,7 @@ pub(super) enum Standing {
     Member { joined: u64, role: Role, keys: Keys },
     Channel { created: u64, is_archived: bool },
     Rules(Box<Rules>),
+    Timeout(Time),
 }
 
 impl State {
@@ -39,6 +41,7 @@ impl State {
                 Standing::Channel { created: row.created, is_archived: row.is_archived }
             }
             Subject::Rules => Standing::Rules(self.settings.rules.into()),
+            Subject::Timeout(user) => Standing::Timeout(self.timeout(&user)),
         })
     }
 
@@ -51,9 +54,6 @@ impl State {
 
     /// Keeps what `entry`, which is allowed, is about to change.
     pub(super) fn keep_past(&mut self, entry: &Entry, position: u64, time: Time) {
-        if self.channels.rows.is_empty() {
-            return;
-        }
         let member = |user| Some(Subject::Member(user));
         let subjects = match entry.content {
             Content::SetRole { user, .. }
@@ -69,10 +69,15 @@ impl State {
             Content::Set(crate::Setting::Rule(_)) => [Some(Subject::Rules), None],
             _ => [entry.removes().and_then(member), None],
         };
-        for subject in subjects.into_iter().flatten() {
-            if let Some(standing) = self.standing(subject) {
-                self.channels.past.insert((subject, position), Superseded(standing, time));
-            }
+        subjects.into_iter().flatten().for_each(|it| self.keep_standing(it, position, time));
+    }
+
+    /// Keeps what holds of `subject`, which the commit at `position` is about to change.
+    pub(crate) fn keep_standing(&mut self, subject: Subject, position: u64, time: Time) {
+        if !self.channels.rows.is_empty()
+            && let Some(standing) = self.standing(subject)
+        {
+            self.channels.past.insert((subject, position), Superseded(standing, time));
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Pages of a roster, of bans, of invites or of channels.
+//! Pages of a roster, of bans, of invites, of channels or of timeouts.
 
 use super::{Lie, Verifier, ensure};
 use crate::{
@@ -14,6 +14,7 @@ pub enum Rows {
     Bans(Vec<(PublicKey, u64)>),
     Invites(Vec<(PublicKey, Invite)>),
     Channels(Vec<(StreamId, Channel)>),
+    Timeouts(Vec<(PublicKey, crate::Time)>),
 }
 
 impl Rows {
@@ -33,6 +34,7 @@ impl Rows {
             Self::Bans(rows) => rows.is_empty(),
             Self::Invites(rows) => rows.is_empty(),
             Self::Channels(rows) => rows.is_empty(),
+            Self::Timeouts(rows) => rows.is_empty(),
         }
     }
 }
@@ -76,6 +78,7 @@ impl Indexed for VerifiedListing {
             Rows::Bans(rows) => rows.iter_mut().for_each(|it| it.1.renumber(numbering)),
             Rows::Invites(rows) => rows.iter_mut().for_each(|it| it.1.renumber(numbering)),
             Rows::Channels(rows) => rows.iter_mut().for_each(|it| it.1.renumber(numbering)),
+            Rows::Timeouts(_) => {}
         }
     }
 }
@@ -104,6 +107,9 @@ impl Verifier<'_> {
             (MapName::Bans, Listing::Bans(proof)) => proof.rows(roots.bans, paths).map(Rows::Bans),
             (MapName::Invites, Listing::Invites(proof)) => {
                 proof.rows(roots.invites, paths).map(Rows::Invites)
+            }
+            (MapName::Timeouts, Listing::Timeouts(proof)) => {
+                proof.rows(roots.timeouts, paths).map(Rows::Timeouts)
             }
             (MapName::Channels, Listing::Channels(proof)) => {
                 let rows = proof.rows(roots.channels, paths).or(Err(Lie::Rows))?;

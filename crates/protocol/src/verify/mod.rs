@@ -12,6 +12,7 @@ mod own;
 mod past_settings;
 #[cfg(feature = "planted")]
 pub mod planted;
+mod preview;
 mod recent;
 mod seal;
 mod snapshot;
@@ -24,6 +25,7 @@ pub use hindsight::Hindsight;
 pub use lie::Lie;
 pub use listing::{Rows, VerifiedListing};
 pub use offers::VerifiedOffers;
+pub use preview::VerifiedPreview;
 pub use snapshot::{VerifiedSnapshot, VerifiedStream};
 pub use statement::{Receipt, VerifiedVerdicts, check_statement};
 pub use tail::{Follower, SignedFrame, TailUpdate};

@@ -465,6 +465,16 @@ impl Authority {
                 let entry = at.and_then(|at| slots[at].entry().cloned().map(Box::new));
                 return Frame::Verdicts(sign(vec![], vec![Verdict::Seal(entry)]));
             }
+            &Operation::Preview(admission) => {
+                let wide = &self.streams[&self.main()];
+                let ledger = Ledger::restore(wide.tip().clone(), wide.state().clone()).unwrap();
+                return Frame::Verdicts(
+                    match ledger.preview(wide.header(), (ask.user, admission), self.time) {
+                        Ok(it) => sign(vec![it.header.head()], vec![Verdict::Preview(it.into())]),
+                        Err(refusal) => sign(vec![], vec![Verdict::Refused(refusal)]),
+                    },
+                );
+            }
             Operation::Homes => {
                 return Frame::Verdicts(sign(
                     vec![],
@@ -514,6 +524,7 @@ fn list(state: &State, map: MapName, from: Hash, rows: u32) -> (Listing, Hash) {
         MapName::Roster => wrap(state.roster.prove_from(from, rows), Listing::Roster),
         MapName::Bans => wrap(state.bans.prove_from(from, rows), Listing::Bans),
         MapName::Invites => wrap(state.invites.prove_from(from, rows), Listing::Invites),
+        MapName::Timeouts => wrap(state.timeouts.prove_from(from, rows), Listing::Timeouts),
         MapName::Channels => wrap(state.channels.rows.prove_from(from, rows), Listing::Channels),
     }
 }

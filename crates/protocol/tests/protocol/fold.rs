@@ -35,7 +35,7 @@ fn content(dice: &mut Dice, group: &Authority, stream: StreamId, author: &str) -
     let slots = &group.streams[&stream].slots;
     let position = (slots.len() as u64).saturating_sub(dice.below(6));
     let profile = dice.pick(&[Profile::default(), profile(author)]);
-    match dice.below(40) {
+    match dice.below(43) {
         0 => Content::Create { name: "again".into(), history: Policy::Full, profile },
         1..=4 => Content::join(group.group(), stream, &invite, id(author), profile),
         5 => Content::Add { user },
@@ -92,9 +92,15 @@ fn content(dice: &mut Dice, group: &Authority, stream: StreamId, author: &str) -
             let is_on = dice.below(3) == 0;
             let (slow_s, heir) =
                 (dice.pick(&[0, 40, 200]), dice.pick(&[None, Some(user), Some(user)]));
-            let rules =
-                [Rule::ReadOnly, Rule::NoCircles, Rule::Guarded, Rule::Closed, Rule::Locked]
-                    .map(|rule| rule(is_on));
+            let rules = [
+                Rule::ReadOnly,
+                Rule::NoCircles,
+                Rule::Guarded,
+                Rule::Closed,
+                Rule::Locked,
+                Rule::Previewed,
+            ]
+            .map(|rule| rule(is_on));
             dice.pick(&[&rules[..], &[Rule::SlowS(slow_s), Rule::Heir(heir)]].concat()).into()
         }
         34 => Content::PauseInvite {
@@ -105,6 +111,8 @@ fn content(dice: &mut Dice, group: &Authority, stream: StreamId, author: &str) -
             key: invite.public(),
             per_minute: dice.pick(&[None, Some(0), Some(1), Some(1)]),
         },
+        36 | 37 => Content::Timeout { user, for_s: dice.pick(&[0, 20, 200]) },
+        38 => Content::KeepInvite { key: invite.public(), is_lasting: dice.below(4) > 0 },
         _ => message(author),
     }
 }
@@ -141,6 +149,25 @@ fn run(seed: u64) -> (Authority, StreamId, BTreeSet<(String, bool)>) {
             let usual = entry.annex.turn.map(|_| model.turn(entry.author));
             let odd = [None, Some(0), usual.map(|turn| turn + 1)];
             entry.annex.turn = odd.get(dice.below(20) as usize).copied().unwrap_or(usual);
+            if entry.admission().is_some() && dice.below(2) == 0 || dice.below(100) == 0 {
+                // Few differ, so that some are shown twice.
+                let until = dice.pick(&[
+                    deadline - 1,
+                    deadline + 31 * 86_400,
+                    (deadline / 9000 + 1) * 9000,
+                    (deadline / 9000 + 1) * 9000,
+                ]);
+                if let Content::Join { invite, proof, .. } = &mut entry.content {
+                    let secret = key(if *invite == id("invite") { "invite" } else { "other" });
+                    *proof = Admission::sign(
+                        &secret,
+                        (group.group(), stream, entry.author),
+                        Some(until),
+                    )
+                    .proof;
+                }
+                entry.annex.pass = Some(until);
+            }
             let earliest = (model.log.len() as u64 + dice.below(3)).saturating_sub(1);
             entry = entry.not_before(earliest).signed(&key(author), group.group(), stream);
         }
@@ -150,6 +177,7 @@ fn run(seed: u64) -> (Authority, StreamId, BTreeSet<(String, bool)>) {
         seen.insert((variant(&entry.content), outcome.is_ok()));
         model = expected.unwrap_or(model);
         let state = group.streams[&stream].state();
+        assert_eq!(rows(&state.timeouts), model.timeouts, "seed {seed}: {entry:?}");
         assert_eq!(
             (&*state.settings, rows(&state.roster), rows(&state.bans), rows(&state.invites)),
             (&model.settings, model.roster.clone(), model.bans.clone(), model.invites.clone()),
@@ -201,7 +229,7 @@ fn the_fold_follows_its_model_and_all_that_it_accepts_replays_and_verifies() {
         }
     }
     // Every content but a seal was refused, and every one but a second creation was accepted.
-    assert_eq!(seen.len(), 28 + 27, "{seen:?}");
+    assert_eq!(seen.len(), 30 + 29, "{seen:?}");
 }
 
 #[test]

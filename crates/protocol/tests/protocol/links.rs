@@ -12,6 +12,7 @@ pub fn link() -> InviteLink {
     let group = early();
     let invites = vec![(group.main(), key("invite")), (group.circle(), key("circle invite"))];
     InviteLink {
+        pass: None,
         group: group.group(),
         tenure: 1,
         hints: vec![hint()],
@@ -38,7 +39,7 @@ fn wrapped(text: &str, width: usize, between: &str) -> String {
 pub fn pastes() -> Vec<(String, Option<&'static str>)> {
     let text = link().to_string();
     let digits = text.strip_prefix("guildhall:").unwrap();
-    let mut later = encode(&(4u8, "a format to come"));
+    let mut later = encode(&(5u8, "a format to come"));
     later.extend_from_slice(&hash(Tag::Link, &later).0[..4]);
     let addressed = |address: &str| {
         let hints = vec![Hint { addresses: vec![address.into()], ..hint() }];
@@ -119,7 +120,7 @@ proptest! {
     ) {
         let hints = vec![Hint { server: PublicKey::ZERO, addresses: vec![format!("{host}:1")] }];
         let invites = vec![(StreamId::ZERO, key(&host))];
-        let link = InviteLink { group: GroupId::ZERO, tenure, hints, invites, last: last.map(Hash), web: last.and(web) };
+        let link = InviteLink { group: GroupId::ZERO, tenure, hints, invites, last: last.map(Hash), web: last.and(web), pass: None };
         let text = wrapped(&link.to_string(), width, &between);
         prop_assert_eq!(parse(&format!("{before}{text}{after}")), Ok(encode(&link)));
     }

@@ -20,6 +20,7 @@ pub struct Model {
     pub posts: Vec<((PublicKey, bool), u32, Time)>,
     /// Each join by an invite with a rate, and when its minute began.
     pub joins: Vec<(PublicKey, Time)>,
+    pub timeouts: BTreeMap<PublicKey, Time>,
     /// Each commit's entry and time, and whether history was full after it.
     pub log: Vec<(Entry, Time, bool)>,
 }
@@ -86,7 +87,8 @@ impl Model {
 
     fn check_invite(&self, key: PublicKey, is_offer: bool, time: Time) -> Result<(), Refusal> {
         let invite = self.invites.get(&key).ok_or(InviteInvalid)?;
-        let is_backed = self.settings.format == 1 || self.backing(key).is_some();
+        let is_backed =
+            self.settings.format == 1 || invite.gate.is_lasting || self.backing(key).is_some();
         check(time <= invite.expires && is_backed && invite.is_offer() == is_offer, InviteInvalid)
     }
 
@@ -106,6 +108,7 @@ impl Model {
             Content::Set(Setting::Rule(_))
             | Content::PauseInvite { .. }
             | Content::RateInvite { .. } => entry.version >= 3,
+            Content::Timeout { .. } | Content::KeepInvite { .. } => entry.version >= 4,
             Content::Add { .. } => entry.version == 1,
             _ => true,
         };
@@ -114,6 +117,10 @@ impl Model {
         check(entry.annex.turn.is_some() || !is_own || entry.version < 3, Misplaced)?;
         check(time <= entry.deadline, DeadlinePassed)?;
         check(entry.deadline <= time + 300, DeadlineTooFar)?;
+        if let Some(until) = entry.annex.pass {
+            check(entry.version == 4 && matches!(entry.content, Content::Join { .. }), Misplaced)?;
+            check((entry.deadline..=entry.deadline + 30 * 86_400).contains(&until), PassInvalid)?;
+        }
         let (mut next, author) = (self.clone(), entry.author);
         let bare = |profile: &Profile| !self.circle || *profile == Profile::default();
         match &entry.content {
@@ -137,6 +144,14 @@ impl Model {
                 check(
                     !terms.gate.is_paused,
                     if self.circle { InviteInvalid } else { InvitePaused },
+                )?;
+                let is_same_pass = |(old, ..): &(Entry, Time, bool)| {
+                    old.annex.pass.is_some()
+                        && (old.author, old.admission()) == (author, entry.admission())
+                };
+                check(
+                    !self.log.iter().any(is_same_pass),
+                    if self.circle { InviteInvalid } else { PassInvalid },
                 )?;
                 check(bare(profile), Misplaced)?;
                 terms.uses = terms.uses.map(|uses| uses - 1);
@@ -191,7 +206,7 @@ impl Model {
                 check(author == tenure, NoAccess)?;
                 check(!self.circle, Misplaced)?;
             }
-            _ => next.by_member(entry, time).and_then(|()| self.check_rules(entry))?,
+            _ => next.by_member(entry, time).and_then(|()| self.check_rules(entry, time))?,
         }
         if entry.version >= 3 && entry.content == Content::Set(Setting::History(Policy::SinceJoin))
         {
@@ -219,10 +234,12 @@ impl Model {
         Ok(next)
     }
 
-    fn check_rules(&self, entry: &Entry) -> Result<(), Refusal> {
+    fn check_rules(&self, entry: &Entry, time: Time) -> Result<(), Refusal> {
         use {Content::*, Setting::*};
         let (rules, role) = (self.settings.rules, self.roster[&entry.author].role);
-        let open = check(!rules.closed, GroupClosed)
+        let until = self.timeouts.get(&entry.author).copied().unwrap_or(0);
+        let open = check(until <= time || role == Role::Owner, TimedOut(until))
+            .and(check(!rules.closed, GroupClosed))
             .and(check(!rules.locked || role != Role::Member, Refusal::Locked));
         match entry.content {
             Message { .. } => open.and(check(!rules.read_only || role != Role::Member, ReadOnly)),
@@ -385,6 +402,10 @@ impl Model {
                         let is_new = check(self.settings.format >= FORMAT_4, Misplaced);
                         rules.locked = moderator.and(wide).and(is_new).and(Ok(is_on))?
                     }
+                    Rule::Previewed(is_on) => {
+                        let is_new = check(self.settings.format >= FORMAT_4, Misplaced);
+                        rules.previewed = owner.and(wide).and(is_new).and(Ok(is_on))?
+                    }
                     Rule::Closed(is_on) => rules.closed = owner.and(wide).and(Ok(is_on))?,
                     Rule::Heir(ref heir) => {
                         owner
@@ -400,6 +421,19 @@ impl Model {
             Content::RateInvite { key, per_minute } => {
                 moderator.and(check(*per_minute != Some(0), Misplaced))?;
                 self.gate(key)?.per_minute = *per_minute;
+            }
+            Content::KeepInvite { key, is_lasting } => {
+                owner.and(check(!self.circle, Misplaced)).and(self.gate(key))?.is_lasting =
+                    *is_lasting
+            }
+            Content::Timeout { user, for_s } => {
+                moderator.and(check(!self.circle, Misplaced))?;
+                roster.get(user).map_or(Ok(()), |_| outranks(user))?;
+                self.timeouts.retain(|_, until| time < *until);
+                check(
+                    self.timeouts.insert(*user, time + for_s).is_some() || *for_s > 0,
+                    NoSuchTarget,
+                )?;
             }
             Content::Set(setting) => moderator.and(self.set(setting))?,
             Content::Invite { key, terms } => {

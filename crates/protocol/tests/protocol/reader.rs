@@ -55,6 +55,12 @@ impl Reader {
                 Ok(json!({ "time": verdicts.time(), "results": results.collect::<Value>() }))
             }
             (Request::Ask(ask), Frame::Verdicts(statement))
+                if matches!(statement.value.verdicts[..], [Verdict::Preview(_), ..]) =>
+            {
+                let it = verifier.preview(&ask.value, &statement)?;
+                Ok(json!({ "name": it.name, "topic": it.topic, "members": it.members }))
+            }
+            (Request::Ask(ask), Frame::Verdicts(statement))
                 if matches!(statement.value.verdicts[..], [Verdict::Own(_), ..]) =>
             {
                 Ok(json!({ "own": verifier.own(&ask.value, &statement)? }))
@@ -100,6 +106,7 @@ impl Reader {
                     Rows::Bans(rows) => plain(rows),
                     Rows::Invites(rows) => plain(rows),
                     Rows::Channels(rows) => plain(rows),
+                    Rows::Timeouts(rows) => plain(rows),
                 };
                 Ok(json!({ "head": listing.head(), "rows": rows, "next": listing.next() }))
             }

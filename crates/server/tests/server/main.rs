@@ -2,6 +2,7 @@
 
 mod bounded;
 mod channels;
+mod front_door;
 mod harness;
 mod one_history;
 mod private;

@@ -56,7 +56,7 @@ impl Names for Numbered {
 }
 
 pub fn join(user: UserNumber) -> Fact {
-    Fact::Join { user, invite: digest(&INVITE), profile: Stated::Blank }
+    Fact::Join { user, invite: digest(&INVITE), profile: Stated::Blank, pass: None }
 }
 
 pub fn at(seconds: f64) -> Micros {

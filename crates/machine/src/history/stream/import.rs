@@ -141,7 +141,7 @@ impl Stream {
         let mut awaits_purge = self.owed.awaits(block.start()..end.size());
         for (position, encoded) in (block.start()..).zip(block.slots.encoded()) {
             if let Some(author) = Slot::bare_message_author(encoded)
-                .filter(|_| is_old && !awaits_purge && refold.lets_all_post())
+                .filter(|it| is_old && !awaits_purge && refold.lets_post(&it.author))
             {
                 refold.message(author)?;
                 continue;

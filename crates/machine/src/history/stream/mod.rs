@@ -136,6 +136,15 @@ impl Stream {
         Some(Numbering::new(&self.state().settings, chain.tenure(self.tip().tenure())?))
     }
 
+    /// See [`Ledger::preview`].
+    pub fn preview(
+        &self,
+        visitor: (guildhall_protocol::PublicKey, guildhall_protocol::Admission),
+        time: Time,
+    ) -> Result<guildhall_protocol::Preview, Refusal> {
+        self.ledger.preview(*self.head(), visitor, time)
+    }
+
     pub fn size(&self) -> u64 {
         self.tip().size()
     }

@@ -1,6 +1,7 @@
 //! Whole exchanges: honest ones, and for each check one that gets exactly that wrong.
 
 mod chains;
+mod door;
 mod formats;
 mod hindsight;
 mod honest;
@@ -44,6 +45,7 @@ pub static CASES: LazyLock<Vec<Case>> = LazyLock::new(|| {
     names::add(&mut cases);
     rules::add(&mut cases);
     skips::add(&mut cases);
+    door::add(&mut cases);
     cases.0
 });
 

@@ -226,6 +226,9 @@ fn contents(group: &Authority) -> Vec<Content> {
         Rule::Heir(Some(user)).into(),
         Rule::Closed(true).into(),
         Rule::Locked(true).into(),
+        Rule::Previewed(true).into(),
+        Content::Timeout { user, for_s: 600 },
+        Content::KeepInvite { key: id("invite"), is_lasting: true },
         Content::PassOwnership { user, record },
         Content::Removal { user },
         Content::Expire { before: u64::MAX, retention_s: 30 },
@@ -285,8 +288,10 @@ pub fn all() -> Value {
     let slots = [0, 4, 7, 10].map(|position| group.wide().served(position));
     let verdicts = |kind| (0..).map_while(move |number| decode::<Verdict>(&[kind, number]).ok());
     let link = group.wide().state().invites.get(&id("invite")).unwrap();
-    let gated =
-        |(is_paused, per_minute)| Invite { gate: Gate { is_paused, per_minute }, ..link.clone() };
+    let gated = |(is_paused, per_minute, is_lasting)| Invite {
+        gate: Gate { is_paused, per_minute, is_lasting },
+        ..link.clone()
+    };
     let by_rules = {
         use Refusal::*;
         [
@@ -299,6 +304,7 @@ pub fn all() -> Value {
             GroupClosed,
             Inherited,
             Locked,
+            TimedOut(1_800_000_000),
         ]
     };
     let valid = [
@@ -310,7 +316,16 @@ pub fn all() -> Value {
             "Invite",
             states.iter().flat_map(|state| state.invites.iter().map(|row| row.1.clone())),
         ),
-        valid("Invite", [(true, None), (false, Some(600))].map(gated)),
+        valid(
+            "Invite",
+            [
+                (true, None, false),
+                (false, Some(600), false),
+                (false, None, true),
+                (true, Some(9), true),
+            ]
+            .map(gated),
+        ),
         valid("Slot", slots),
         valid(
             "Slot",

@@ -21,7 +21,7 @@ pub fn valid_values() -> Vec<Value> {
     });
     let link = state.invites.get(&id("invite")).unwrap();
     let invites = [false, true].map(|is_paused| Invite {
-        gate: Gate { is_paused, per_minute: None },
+        gate: Gate { is_paused, ..Gate::default() },
         extensions: extensions(),
         ..link.clone()
     });

@@ -50,6 +50,8 @@ fn hashes() -> Value {
             tagged("Roots", &Roots { channels: Hash([1; 32]), ..state.roots() }),
             tagged("Roots", &Roots { citation: 9, ..empty.roots() }),
             tagged("Roots", &Roots { citation: 9, extensions: Hash([2; 32]), ..state.roots() }),
+            tagged("Roots", &Roots { timeouts: Hash([3; 32]), ..state.roots() }),
+            tagged("Roots", &Roots { preview: Hash([4; 32]), ..state.roots() }),
             tagged("Header", &group.wide().header()),
             tagged("Record", &group.chain.records()[0]),
             tagged("Ask", &group.ask("ada", Operation::Open(Open::default())).value),
@@ -227,7 +229,10 @@ fn links() -> Value {
         .into_iter()
         .map(|(text, failure)| json!({ "text": text, "failure": failure }));
     let link = links::link();
-    json!({ "link": link, "text": link.to_string(), "pastes": pastes.collect::<Value>() })
+    let pass = link.pass_for(id("ada"), 1_800_000_000).unwrap();
+    let bare = InviteLink { last: None, web: None, ..pass.clone() };
+    let passes = [pass, bare].map(|it| json!({ "link": plain(&it), "text": it.to_string() }));
+    json!({ "link": link, "text": link.to_string(), "passes": passes, "pastes": pastes.collect::<Value>() })
 }
 
 fn evidence() -> Value {

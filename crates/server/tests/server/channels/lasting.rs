@@ -121,3 +121,35 @@ fn lost_writes_are_repeated_in_a_channel_that_is_not_followed() {
         assert_eq!(read_texts(&bob, channel).await, ["lost"]);
     });
 }
+
+#[test]
+fn fronts_carry_channels_from_each_readers_floor_through_a_handoff_and_a_ban() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (home, channel) = (scene.site("home").await, scene.channel(Policy::SinceJoin).await);
+        let fronts = Fronts::new(&scene, &home, 3).await;
+        let mut readers = Vec::new();
+        for number in 0..6 {
+            let user = fronts.resident(&scene).await;
+            let session = scene.join_following(&user, &[channel]).await;
+            scene.post(channel, &number.to_string()).await;
+            readers.push((user, session));
+        }
+        assert!(fronts.open_tails().iter().filter(|it| **it > 0).count() > 1);
+        let (banned, mut ended) = readers.remove(0);
+        scene.owner.ban(scene.stream, banned.id).await.unwrap();
+        scene.post(channel, "6").await;
+        let _second = scene.hand_off("second").await;
+        let last = scene.post(channel, "7").await;
+        for ((user, session), first) in readers.iter_mut().zip(1..) {
+            let expected = Vec::from_iter((first..=7).map(|it: u32| it.to_string()));
+            assert_eq!(texts(&delivered(&reach(session, channel, last).await, channel)), expected);
+            assert_eq!(read_texts(user, channel).await, expected);
+        }
+        let mut events = Vec::new();
+        while let Ok(Some(event)) = ended.next().await {
+            events.push(event);
+        }
+        assert!(texts(&delivered(&events, channel)).iter().all(|it| it.as_str() < "6"));
+    });
+}

@@ -56,7 +56,7 @@ pub fn every_read(stream: StreamId) -> Vec<Operation> {
     let newest = Want { stream, known: None, window: Window::newest(3) };
     let messages = Want { window: Window::newest_messages(50), ..newest };
     let reads = [whole(stream), newest].map(Operation::Read);
-    let lists = [MapName::Roster, MapName::Bans, MapName::Invites].map(list);
+    let lists = [MapName::Roster, MapName::Bans, MapName::Invites, MapName::Timeouts].map(list);
     let others =
         [open(vec![whole(stream)], None), Operation::Seal { stream, tenure: 0, shown: None }];
     reads

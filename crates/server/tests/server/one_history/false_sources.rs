@@ -178,6 +178,39 @@ async fn hand_off_spent_circle() -> (Source, Addressed) {
 }
 
 #[test]
+fn a_copy_that_lacks_a_listed_channel_is_not_taken() {
+    for sends_channel in [true, false] {
+        run(async {
+            let mut source = Source::new(10).await;
+            let (group, change) = (
+                source.chain.group(),
+                ChannelChange::Create { name: "news".into(), history: Policy::Full },
+            );
+            let channel =
+                source.commit("owner", source.wide(), change.into()).entry.channel(group).unwrap();
+            if sends_channel {
+                let (first, mut ledger) = (
+                    source.sign("tenure", channel, Content::BeginChannel(Policy::Full)).entry,
+                    Ledger::start(group, channel, 0),
+                );
+                let (basis, hashes) = (
+                    (&source.chain, Some(&source.streams[&source.wide()].0)),
+                    first.hashes(group, channel),
+                );
+                let (slot, _) =
+                    ledger.commit_under(basis, first, &hashes, source.time, None).unwrap();
+                source.streams.insert(channel, (ledger, vec![slot]));
+            }
+            source.offer().await;
+            let heads = Vec::from_iter(source.streams.values().map(|it| it.0.tip().previous()));
+            let ready = NextStep::Ready(hash(Tag::Server, &("heads", group, heads)));
+            let answer = source.step(source.copy(usize::MAX, ready)).await;
+            assert_eq!(matches!(answer, PeerFrame::Ready { .. }), sends_channel, "{answer:?}");
+        });
+    }
+}
+
+#[test]
 fn an_authoritys_own_entry_gets_no_receipt() {
     run(async {
         let (source, seal) = hand_off_spent_circle().await;

@@ -34,6 +34,7 @@ fn visible() -> impl Strategy<Value = Visible> {
         (0..INSIDERS).prop_map(Visible::Kick),
         (0..INSIDERS).prop_map(Visible::Leave),
         (0..INSIDERS).prop_map(Visible::Rejoin),
+        (0..INSIDERS).prop_map(Visible::Door),
         Just(Visible::Purge),
     ]
 }
@@ -123,6 +124,18 @@ fn when_a_light_tail_is_woken_does_not_depend_on_hidden_circles() {
         // The steps are taken in seconds 17, 21, 25, 29 and 33.
         assert_eq!(wakings, [20, if has_messages { 25 } else { 28 }, 32, 36], "{tail}");
     }
+    assert_eq!(first_difference(&with, &without), None);
+}
+
+#[test]
+fn previews_and_timeouts_show_no_hidden_circle() {
+    use Visible::*;
+    let steps = [Channel, Door(1), Post(1), HandOff, Door(LODGER)];
+    let [with, without] = [4, 0].map(|circles| run(transcript(&steps, &busy(circles, 5), honest)));
+    let is_preview = |(label, bytes): &(String, Vec<u8>)| {
+        label.starts_with("stranger: errand") && contains(bytes, b"Guild")
+    };
+    assert_eq!(with.iter().filter(|it| is_preview(it)).count(), 4);
     assert_eq!(first_difference(&with, &without), None);
 }
 

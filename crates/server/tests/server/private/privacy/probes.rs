@@ -3,9 +3,9 @@
 use bytes::Bytes;
 use guildhall_host::Route;
 use guildhall_protocol::{
-    Charter, Content, Frame, Hash, InviteTerms, Lookup, Open, Operation, Profile, RECORD_VERSION,
-    Registration, Request, Role, SecretKey, Setting, StreamId, TailMode, Verdict, Wanted,
-    decode_message,
+    Admission, Charter, Content, Frame, Hash, InviteTerms, Lookup, Open, Operation, Profile,
+    RECORD_VERSION, Registration, Request, Role, SecretKey, Setting, StreamId, TailMode, Verdict,
+    Wanted, decode_message,
 };
 use guildhall_trunk::Change;
 
@@ -42,6 +42,9 @@ fn attempts(wire: &Wire, user: &SecretKey, circle: StreamId) -> Vec<Content> {
         Content::Purge { ranges: vec![0..1, 5..50] },
         Content::PassOwnership { user: inside, record: None },
         Content::Removal { user: inside },
+        Content::Timeout { user: inside, for_s: 60 },
+        Content::KeepInvite { key: invite.public(), is_lasting: true },
+        guildhall_protocol::Rule::Previewed(true).into(),
     ]
 }
 
@@ -208,8 +211,13 @@ impl Twin {
         for circle in self.unseen() {
             let sign = |content| wire.entry(&user, circle, content);
             let entries: Vec<_> = attempts(wire, &user, circle).into_iter().map(sign).collect();
+            let door = (wire.group, circle, user.public());
+            let pass = Admission::sign(&key_of("dead invite"), door, Some(wire.now() + 3600));
+            let mut by_pass = sign(pass.join(Profile::default()));
+            by_pass.entry.annex.pass = pass.pass;
+            by_pass.entry = by_pass.entry.signed(&user, wire.group, circle);
             let join = Open {
-                joins: entries[..2].to_vec(),
+                joins: [&entries[..2], &[by_pass]].concat(),
                 wants: vec![whole(circle)],
                 ..Open::default()
             };
@@ -264,6 +272,7 @@ impl Twin {
             Request::Witness { group, chain: chain.part(0, None), statement: Some(statement) },
             wire.ask(&key, Operation::Offers { after: StreamId::ZERO }),
             wire.ask(&key, Operation::Homes),
+            wire.ask(&key, Operation::Preview(self.scene.link.admissions(user).unwrap()[0].1)),
             wire.ask(&key, Operation::check(&[])),
             wire.ask(
                 &key,

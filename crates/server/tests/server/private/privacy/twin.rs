@@ -53,6 +53,8 @@ pub enum Visible {
     Rescue,
     /// The moderator makes one. From then on posts go there too, and every tail follows it.
     Channel,
+    /// The owner allows previews, and times the outsider and an insider out.
+    Door(usize),
 }
 
 /// What a circle's creator does in it, having created it if need be.
@@ -286,6 +288,12 @@ impl Twin {
                 let creation = wire.entry(&moderator, stream, change.into());
                 self.channel = creation.entry.channel(wire.group);
                 vec![creation]
+            }
+            Visible::Door(user) => {
+                let silence = |user: SecretKey| Content::Timeout { user: user.public(), for_s: 6 };
+                let previewed = guildhall_protocol::Rule::Previewed(true).into();
+                let contents = [previewed, silence(key_of("outsider")), silence(insider(user))];
+                contents.map(|it| wire.entry(&key_of("owner"), stream, it)).into()
             }
             Visible::Kick(user) => {
                 vec![wire.entry(&moderator, stream, Content::Kick { user: insider(user).public() })]

@@ -1,0 +1,124 @@
+//! A pass admits one key, once, until its deadline.
+
+use guildhall_protocol::limits::PASS_S_MAX;
+use guildhall_protocol::{Pass, Policy, Time};
+
+use super::*;
+
+impl Scene {
+    async fn pass(&self, user: &User, lifetime_s: Time) -> InviteLink {
+        let until = self.owner.time().await.unwrap() + lifetime_s;
+        // As it would travel.
+        self.link.pass_for(user.id, until).unwrap().to_string().parse().unwrap()
+    }
+}
+
+#[test]
+fn a_pass_admits_once_whatever_becomes_of_the_server() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let ada = scene.resident(&scene.home("home").await).await;
+        let pass = scene.pass(&ada, 3000).await;
+        assert!(pass.invites.is_empty() && pass.pass_for(ada.id, Time::MAX).is_none());
+        enter(&ada, &pass).await.unwrap();
+        enter(&ada, &pass).await.expect("to join again is harmless");
+        scene.owner.kick(scene.stream, ada.id).await.unwrap();
+        let _last = scene
+            .through_restarts_and_copies(async |after| {
+                assert_eq!(enter(&ada, &pass).await, refused(Refusal::PassInvalid), "{after}");
+            })
+            .await;
+        enter(&ada, &scene.pass(&ada, 60).await).await.unwrap();
+        scene.audit().await;
+    });
+}
+
+#[test]
+fn a_pass_admits_no_other_key_and_nobody_late() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let [ada, ben] = [scene.user(), scene.user()];
+        let link = scene.pass(&ada, 10).await;
+        let pass = link.pass.clone().unwrap();
+        let changed = |pass| InviteLink { pass: Some(pass), ..link.clone() };
+        assert_eq!(enter(&ben, &link).await, refused(Refusal::PassInvalid));
+        let taken = changed(Pass { user: ben.id, ..pass.clone() });
+        assert_eq!(enter(&ben, &taken).await, refused(Refusal::BadSignature));
+
+        sleep(seconds(12)).await;
+        assert_eq!(enter(&ada, &link).await, refused(Refusal::PassInvalid));
+        let stretched = changed(Pass { until: pass.until + 3600, ..pass.clone() });
+        assert_eq!(enter(&ada, &stretched).await, refused(Refusal::BadSignature));
+        let bare = link.admissions(ada.id).unwrap()[0].1.join(<_>::default());
+        assert_eq!(
+            ada.group.write(scene.stream, bare).await.map(drop),
+            refused(Refusal::BadSignature)
+        );
+        let far = scene.pass(&ada, PASS_S_MAX + 600).await;
+        assert_eq!(enter(&ada, &far).await, refused(Refusal::PassInvalid));
+        enter(&ada, &scene.pass(&ada, PASS_S_MAX).await).await.unwrap();
+    });
+}
+
+#[test]
+fn a_pass_goes_by_the_authoritys_clock_and_not_its_holders() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        for offset_s in [-7200, 7200] {
+            let [early, late] = [scene.user(), scene.user()];
+            let passes = [scene.pass(&early, 30).await, scene.pass(&late, 30).await];
+            [&early, &late].iter().for_each(|user| user.node.set_clock_offset(offset_s));
+            enter(&early, &passes[0]).await.unwrap();
+            sleep(seconds(40)).await;
+            enter(&early, &passes[0]).await.expect("a member's join is harmless");
+            assert_eq!(enter(&late, &passes[1]).await, refused(Refusal::PassInvalid));
+        }
+    });
+}
+
+#[test]
+fn a_pass_covers_its_links_circles_and_ends_with_the_link() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (circle, [ada, ben]) = (scene.circle(&[]).await, [scene.user(), scene.user()]);
+        let link = scene.owner.invite(&[scene.stream, circle], HOUR, None).await.unwrap();
+        let until = scene.owner.time().await.unwrap() + 600;
+        let [adas, bens] = [&ada, &ben].map(|it| link.pass_for(it.id, until).unwrap());
+        enter(&ada, &adas).await.unwrap();
+        ada.group.send_text(circle, "in").await.unwrap();
+        scene.owner.kick(circle, ada.id).await.unwrap();
+        assert!(
+            ada.group
+                .join(&adas, &View::default())
+                .await
+                .unwrap()
+                .snapshot()
+                .stream(circle)
+                .is_none()
+        );
+        scene.owner.revoke(scene.stream, link.doors()[0].1).await.unwrap();
+        assert_eq!(enter(&ben, &bens).await, refused(Refusal::InviteInvalid));
+        scene.owner.audit(circle, 1, |_| {}).await.unwrap();
+    });
+}
+
+#[test]
+fn a_pass_whose_join_is_lost_admits_again() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let [ada, ben] = [scene.user(), scene.user()];
+        let passes = [scene.pass(&ada, 3000).await, scene.pass(&ben, 3000).await];
+        scene
+            .losing(async {
+                (enter(&ada, &passes[0]).await.unwrap(), enter(&ben, &passes[1]).await.unwrap())
+            })
+            .await;
+        enter(&ada, &passes[0]).await.unwrap();
+        crate::saved::repeats::repeat_all(&ben.group).await.unwrap();
+        for (user, pass) in [&ada, &ben].into_iter().zip(&passes) {
+            user.group.leave(scene.stream).await.unwrap();
+            assert_eq!(enter(user, pass).await, refused(Refusal::PassInvalid));
+        }
+        scene.audit().await;
+    });
+}
