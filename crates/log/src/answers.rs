@@ -19,7 +19,7 @@ use crate::wal::Progress;
 use crate::wire::{
     Ack, Answer, Append, Letter, PIECE_BYTES, Purpose, Request, Unreadable, frame_prefix,
 };
-use crate::{changes, deltas, follower_commit, proposals, reads, votes};
+use crate::{changes, deltas, follower_commit, proposals, reads, switch, votes};
 
 /// A replica with more entries than this left to apply would be a slow leader.
 const BACKLOG_ENTRIES_MAX: u64 = 256;
@@ -114,6 +114,8 @@ async fn answer(
             changes::take_plan(replica, plan);
             Some(Answer::Done)
         }
+        Request::SwitchOn(set) => switch::answer(replica, set).await,
+        Request::CommandSet => Some(Answer::CommandSet(replica.config.command_set)),
         Request::Stopping => {
             changes::put_in_order(replica).await;
             Some(Answer::Done)

@@ -40,6 +40,8 @@ pub struct Applier<M: Machine> {
     turn: (Instant, usize),
     /// Outcomes that wait for the next publication.
     answers: Answers<M::Outcome>,
+    /// The next entry switches on commands that this release lacks.
+    is_outdated: bool,
 }
 
 struct Saving {
@@ -74,6 +76,7 @@ impl<M: Machine> Applier<M> {
             trims: Trims::default(),
             unsaved_weight: 0,
             retry_at: None,
+            is_outdated: false,
             turn: (Instant::now(), 0),
             answers: Vec::new(),
         }
@@ -85,7 +88,7 @@ impl<M: Machine> Applier<M> {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let next_index = count_through(self.applied.position);
-            let may_apply = !self.awaits_checkpoint();
+            let may_apply = !self.awaits_checkpoint() && !self.is_outdated;
             tokio::select! {
                 biased;
                 Some(order) = orders.recv() => {
@@ -124,6 +127,10 @@ impl<M: Machine> Applier<M> {
             // The write-ahead log checks the same of what it is given.
             let next_index = count_through(self.applied.position);
             assert_eq!(entry.position.index, next_index, "entries are applied once each, in order");
+            if !self.replica.can_follow(entry.membership().as_ref()) {
+                self.is_outdated = true;
+                break;
+            }
             self.unsaved_weight += entry.weight();
             let mut gave_way = false;
             if let Some(content) = entry.stamped() {

@@ -64,8 +64,13 @@ async fn check_on_leavers(replica: &Replica) {
 
 async fn change(replica: &Replica) -> Option<()> {
     check_on_leavers(replica).await;
-    let Placed { position, membership } = replica.wal.memberships().newest().clone();
-    let next = due(replica, &membership)?;
+    let now = replica.wal.memberships().newest().clone();
+    commit(replica, &now, due(replica, &now.membership)?).await
+}
+
+/// Commits `next`, unless another membership has followed `now`.
+pub async fn commit(replica: &Replica, now: &Placed, next: Membership) -> Option<()> {
+    let Placed { position, membership } = now;
     // With fewer voters, a start after a crash might not find the loss again.
     crate::proposals::record_loss(replica).await?;
     replica.wake();

@@ -7,7 +7,7 @@ use guildhall_host::{ServerKey, is_device_error};
 
 use crate::entry::Mark;
 use crate::history::History;
-use crate::membership::{Members, REPLICAS_MAX, planned_voters};
+use crate::membership::{LacksCommands, Members, REPLICAS_MAX, planned_voters};
 
 /// Which replica of which log this is.
 #[derive(Clone, Debug)]
@@ -75,6 +75,9 @@ pub enum OpenError {
         /// The version found.
         version: u32,
     },
+    /// The files may hold commands of a later release.
+    #[error(transparent)]
+    LacksCommands(#[from] LacksCommands),
     /// A release before 0.4.0 wrote the files.
     #[error(
         "{} has files from before 0.4.0, which were left as they are. Stop every replica, and run \

@@ -66,6 +66,7 @@ mod start;
 mod status;
 mod steward;
 mod strangers;
+mod switch;
 mod time;
 mod time_saver;
 mod timing;
@@ -84,7 +85,7 @@ pub use lending::Lent;
 pub use log::Log;
 pub use machine::Machine;
 pub use membership::{
-    Duty, Member, Members, Membership, Plan, REPLICAS_MAX, planned_voters, voters_at,
+    Duty, LacksCommands, Member, Members, Membership, Plan, REPLICAS_MAX, planned_voters, voters_at,
 };
 pub use proposals::COMMAND_BYTES_MAX;
 pub use status::{FollowerStatus, MemberStatus, Phase, Role, Status};

@@ -70,6 +70,10 @@ impl<M: Machine> Log<M> {
         if let Some(version) = wal.last_command().await.and_then(|it| M::newer_format(&it)) {
             return Err(OpenError::NewerFormat { path: config.directory, version });
         }
+        let memberships = wal.memberships();
+        for placed in memberships.iter().chain(&mark.membership) {
+            placed.check_commands(config.command_set)?;
+        }
         // Two replicas with one origin would take each other's batches for their own.
         let origin =
             u64::from_le_bytes(host.random.bytes()) << REPLICAS_MAX.ilog2() | config.replica as u64;
@@ -232,6 +236,12 @@ impl<M: Machine> Log<M> {
     /// Records `plan`, which the leader then carries out. It fails if a later one was recorded.
     pub async fn arrange(&self, plan: Plan) -> Result<(), Unavailable> {
         changes::arrange(&self.0.replica, plan).await.ok_or(Unavailable)
+    }
+
+    /// Whether commands of `set` may be proposed. It is switched on now if every member answers that it
+    /// can apply them. From then on no replica runs a release that cannot.
+    pub async fn switch_on(&self, set: u32) -> Result<bool, Unavailable> {
+        crate::switch::ask(&self.0.replica, set).await.ok_or(Unavailable)
     }
 
     /// Takes the operator's word that these replicas are lost for good, so that a log with no leader

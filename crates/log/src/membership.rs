@@ -96,6 +96,8 @@ pub struct Membership {
     pub voters: BTreeSet<usize>,
     /// Learners that the next change may make voters.
     pub joining: BTreeSet<usize>,
+    /// The newest set of commands that has been [switched on](crate::Log::switch_on), or 0. It never falls.
+    pub switched_on: u32,
     pub(crate) extensions: Extensions,
 }
 
@@ -114,7 +116,7 @@ impl Membership {
         Plan { revision: self.revision, members }
     }
 
-    /// The newest set of commands that every member can apply. A new kind of command must wait for it.
+    /// The newest set of commands that every member can apply. No later one can be switched on.
     pub fn command_set(&self) -> u32 {
         self.members.values().map(|it| it.command_set).min().unwrap_or(0)
     }
@@ -166,6 +168,26 @@ pub struct Placed {
 impl Placed {
     pub fn founding(voters: BTreeSet<usize>) -> Self {
         Self { position: None, membership: Membership::founding(voters).into() }
+    }
+}
+
+/// A set of commands is switched on that this release cannot apply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the server has switched on set {switched_on} of commands, and this release has only set {own}; \
+     run the newer release"
+)]
+pub struct LacksCommands {
+    /// The log's.
+    pub switched_on: u32,
+    /// This release's.
+    pub own: u32,
+}
+
+impl Placed {
+    pub(crate) fn check_commands(&self, own: u32) -> Result<(), LacksCommands> {
+        let switched_on = self.membership.switched_on;
+        if switched_on <= own { Ok(()) } else { Err(LacksCommands { switched_on, own }) }
     }
 }
 

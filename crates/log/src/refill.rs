@@ -122,6 +122,9 @@ async fn fetch(
 ) -> io::Result<(Mark, Staged)> {
     // After a failure the next round asks for all of it.
     let (mark, manifest) = manifest(replica, source, earlier.take()).await?;
+    if !replica.can_follow(mark.membership.as_ref()) {
+        return Err(io::Error::other("the peer's state is of a later release"));
+    }
     *earlier = Some(manifest.clone());
     if count_through(mark.position) <= *replica.applied.borrow() {
         return Err(io::Error::other("the peer is no further than this replica"));

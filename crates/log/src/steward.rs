@@ -44,7 +44,9 @@ pub fn next(
         let has_voted = now.members.get(number).is_some_and(|it| it.has_voted);
         has_voted && of(*number).is_heard && now.voters.len().is_multiple_of(2)
     };
-    let may_vote = |it: &usize| planned.contains(it) && (of(*it).is_ready || helps(it));
+    let can_apply = |it: &usize| of(*it).command_set.is_none_or(|set| set >= now.switched_on);
+    let may_vote =
+        |it: &usize| planned.contains(it) && can_apply(it) && (of(*it).is_ready || helps(it));
     let are_in_place = planned.iter().all(|it| now.voters.contains(it) && of(*it).is_ready);
     let may_go = |number: &usize| *number != leader && now.voters.len() > 2 && of(*number).is_spare;
     let is_replaced = |number: &usize| !planned.contains(number) && are_in_place;

@@ -90,6 +90,10 @@ pub enum Request {
     Plan(Plan),
     /// The caller is about to stop. A leader answers once it has put the voters in order.
     Stopping,
+    /// For the leader to commit, if every member can apply this set of commands.
+    SwitchOn(u32),
+    /// Which is the newest set that the replica can apply?
+    CommandSet,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -140,6 +144,9 @@ pub enum Answer {
     Committed(Position),
     /// The replica no longer has the commands that were omitted.
     Lacking,
+    /// Whether the set of commands is on.
+    Switched(bool),
+    CommandSet(u32),
 }
 
 /// What a follower says of itself as it takes entries or a heartbeat.

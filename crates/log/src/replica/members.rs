@@ -69,6 +69,12 @@ impl Replica {
         known
     }
 
+    /// Stops this replica, unless it can apply all that may follow `placed`.
+    pub fn can_follow(&self, placed: Option<&Placed>) -> bool {
+        let checked = placed.map_or(Ok(()), |it| it.check_commands(self.config.command_set));
+        checked.inspect_err(|lack| self.fail(lack.to_string())).is_ok()
+    }
+
     fn current_contacts(&self) -> MutexGuard<'_, Contacts> {
         let mut contacts = self.contacts.lock();
         contacts.learn(self.wal.memberships().newest());

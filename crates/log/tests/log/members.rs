@@ -347,6 +347,66 @@ fn a_set_of_commands_counts_once_every_member_has_it_and_no_longer_after_a_rollb
     });
 }
 
+#[test]
+fn a_set_of_commands_is_switched_on_only_once_every_member_answers_that_it_has_it() {
+    run(async {
+        let cluster = running(1, 4, &[3]).await;
+        for replica in 0..4 {
+            assert_eq!(cluster.log(1).switch_on(2).await, Ok(false));
+            run_with(&cluster, replica, 2).await;
+        }
+        cluster.kill(3);
+        assert_eq!(cluster.log(1).switch_on(2).await, Ok(false));
+        run_with(&cluster, 3, 1).await;
+        run_with(&cluster, 3, 2).await;
+        assert_eq!(cluster.log(1).switch_on(3).await, Ok(false));
+        assert_eq!(cluster.log(1).switch_on(2).await, Ok(true));
+        sleep(seconds(2)).await;
+        for replica in [0, 3] {
+            assert_eq!(cluster.log(replica).committed_membership().switched_on, 2);
+            cluster.command_sets.lock()[replica] = 1;
+            let refusal = cluster.try_start(replica).await.unwrap_err().to_string();
+            assert!(refusal.contains("run the newer release"), "{refusal}");
+            run_with(&cluster, replica, 2).await;
+        }
+        cluster.check().await;
+    });
+}
+
+async fn run_with(cluster: &Cluster, replica: usize, command_set: u32) {
+    cluster.command_sets.lock()[replica] = command_set;
+    cluster.start(replica).await;
+    sleep(seconds(2)).await;
+}
+
+#[test]
+fn an_older_release_on_an_empty_disk_stops_before_any_later_command() {
+    // With frequent checkpoints it is sent a state, and otherwise the entries.
+    for checkpoint_every in [1_000_000, 5] {
+        run(async {
+            let cluster = running(1, 3, &[]).await;
+            cluster.set_checkpoint_every(checkpoint_every);
+            for replica in 0..3 {
+                run_with(&cluster, replica, 2).await;
+            }
+            assert_eq!(cluster.log(0).switch_on(2).await, Ok(true));
+            let earlier = cluster.lines(0).len();
+            cluster.kill(2);
+            cluster.write(0, 100).await;
+            sleep(seconds(60)).await;
+            cluster.node(2).disk().wipe();
+            run_with(&cluster, 2, 1).await;
+            let failure =
+                tokio::time::timeout(seconds(30), cluster.log(2).failure()).await.unwrap();
+            assert!(failure.contains("run the newer release"), "{failure}");
+            assert!(cluster.lines(2).len() <= earlier);
+            cluster.write(0, 1).await;
+            run_with(&cluster, 2, 2).await;
+            cluster.check().await;
+        });
+    }
+}
+
 /// The story holds as it is, and loses a command once the rule is taken away. Raft may notice, and stop.
 fn assert_needed<F: Future<Output = Arc<Cluster>>>(fault: Fault, story: impl Fn() -> F) {
     let violations = async || {

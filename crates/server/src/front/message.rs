@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use guildhall_machine::Known;
-use guildhall_protocol::{Card, ChainPart, Frame, GroupId, PublicKey, Signed, decode};
+use guildhall_protocol::{Card, ChainPart, Frame, GroupId, PublicKey, Signed, decode_message};
 use serde::{Deserialize, Serialize};
 
 use crate::Build;
@@ -82,6 +82,6 @@ impl Update {
 
     /// `None` if the frame is of another kind, as a problem is.
     pub fn from_prefixed(frame: &[u8]) -> Option<Self> {
-        decode(frame.get(4..)?.strip_prefix(&[UPDATE_TAG])?).ok()
+        decode_message(frame.get(4..)?.strip_prefix(&[UPDATE_TAG])?).ok()
     }
 }

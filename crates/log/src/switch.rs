@@ -1,0 +1,48 @@
+//! Switches on a later set of commands.
+//!
+//! Until then a log holds only commands that the release before can apply, so its replicas can be
+//! upgraded and rolled back one at a time. The switch is part of the membership, and so comes before
+//! every command of its set, in the log and in each checkpoint.
+
+use crate::changes;
+use crate::membership::Membership;
+use crate::replica::{Replica, Route};
+use crate::timing::SHORT_CALL;
+use crate::wire::{Answer, Request};
+
+/// Whether `set` is on. `None` if the log does not serve.
+pub async fn ask(replica: &Replica, set: u32) -> Option<bool> {
+    if replica.wal.memberships().committed.membership.switched_on >= set {
+        return Some(true);
+    }
+    let order = async |route: Route| {
+        let answer = match route.leader == replica.config.replica {
+            true => answer(replica, set).await?,
+            false => replica.call(route.leader, Request::SwitchOn(set), SHORT_CALL).await.ok()?,
+        };
+        if let Answer::Switched(is_on) = answer { Some(is_on) } else { None }
+    };
+    replica.while_serving(async { Some(replica.through_leader(&order).await) }).await
+}
+
+/// As the leader. A member that is silent may be on its way back to an older release, so each must answer.
+pub async fn answer(replica: &Replica, set: u32) -> Option<Answer> {
+    (*replica.leads.borrow()).then_some(())?;
+    let calls =
+        replica.peers().into_iter().map(|it| replica.call(it, Request::CommandSet, SHORT_CALL));
+    let answers = futures::future::join_all(calls).await;
+    let has_it =
+        |answer: &Result<_, _>| matches!(answer, Ok(Answer::CommandSet(own)) if *own >= set);
+    let memberships = replica.wal.memberships();
+    if memberships.committed.membership.switched_on >= set {
+        return Some(Answer::Switched(true));
+    }
+    let now = memberships.newest();
+    if now.membership.command_set() < set || !answers.iter().all(has_it) {
+        return Some(Answer::Switched(false));
+    }
+    let switched_on = set.max(now.membership.switched_on);
+    changes::commit(replica, now, Membership { switched_on, ..(*now.membership).clone() }).await?;
+    tracing::info!(log = replica.config.number, set, "a later set of commands is switched on");
+    Some(Answer::Switched(true))
+}
