@@ -9,6 +9,7 @@
 //! The log also has its [orders], [losses], [leases] and [deposits], each tenure its [retries], and each stream its [names]. A stream's header ends with the two indexes that only entries of
 //! earlier formats fill.
 
+mod added;
 mod channels;
 mod deposits;
 mod leases;
@@ -103,6 +104,7 @@ fn spaces(view: &View) -> BTreeSet<Space> {
     let mut twice = vec![ROOT.space, orders::SPACE, losses::SPACE, leases::SPACE, deposits::SPACE];
     let mut once = Vec::new();
     twice.push(witnesses::SPACE);
+    twice.push(added::SPACE);
     for group in view.groups.values() {
         twice.extend(spaces_of_tenure(group.id(), group.tenure.arrival));
         for stream in group.streams.values() {
@@ -181,6 +183,7 @@ fn load_from(
     }
     let view = View {
         time,
+        added: added::load(store)?,
         older_format: u8::try_from(format).ok().filter(|format| *format < FORMAT),
         groups,
         directory: OrdMap::from_iter(fold(directory)).into(),

@@ -77,6 +77,7 @@ impl Digest {
                 false => row("chain", group, (filed, rivals)),
             }
         });
+        changed(&mut rows, &old.added, &new.added, |key, it| row("added", key, it));
         changed(&mut rows, &old.offers, &new.offers, |group, offer| row("offer", group, offer));
         changed(&mut rows, &old.deposits, &new.deposits, |key, it| row("deposit", key, it));
         let mandates = [&old, &new].map(|view| &view.mandates.rows);

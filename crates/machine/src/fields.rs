@@ -24,6 +24,7 @@ impl View {
         };
         let Self {
             time,
+            added,
             groups,
             directory,
             offers,
@@ -46,6 +47,7 @@ impl View {
         // Its index of users has no order.
         let indexed = accounts.handles().values().filter(|user| accounts.has(user)).count();
         let accounts = &(accounts.handles(), indexed, accounts.len());
+        add("the log", &[("added rows", added)]);
         add("the log", &[("time", time), ("directory", directory), ("offers", offers)]);
         add("the log", &[("witnesses", witnesses)]);
         add("the log", &[("mandates", mandates), ("accounts", accounts), ("vaults", vaults)]);

@@ -8,6 +8,7 @@
 #![allow(missing_docs, reason = "a part of guildhall-server, which may change in any release")]
 
 mod accounts;
+mod added;
 mod admin;
 mod ancestry;
 mod apply;
@@ -89,6 +90,7 @@ mod vaults;
 mod view;
 mod waits;
 
+pub use added::AddedRows;
 pub use ancestry::{Ancestry, Keeper, Process, Span, process_of};
 pub use backlog::Backlog;
 pub use charges::{

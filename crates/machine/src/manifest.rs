@@ -19,6 +19,7 @@ use crate::restore::restore;
 #[derive(Serialize, Deserialize)]
 pub struct Outline {
     pub time: Time,
+    pub added: crate::AddedRows,
     pub groups: Vec<(Arc<TenureState>, Vec<Head>, HomeRows)>,
     pub directory: Directory,
     pub offers: OrdMap<GroupId, (u32, u64)>,
@@ -46,6 +47,7 @@ impl Outline {
         let groups = view.groups.values().map(group).collect();
         Self {
             time: view.time,
+            added: view.added.clone(),
             groups,
             directory: view.directory.clone(),
             offers: view.offers.clone(),
@@ -72,6 +74,7 @@ impl Outline {
         let groups = self.groups.into_iter().map(group).collect();
         View {
             time: self.time,
+            added: self.added,
             groups,
             directory: self.directory,
             offers: self.offers,

@@ -55,6 +55,7 @@ impl Update {
         }
         let closures = Some(new.vaults.closures).filter(|it| *it == old.vaults.closures)?;
         let part = View {
+            added: crate::added::changes(&old.added, &new.added),
             groups,
             directory: changed(&old.directory, &new.directory)?.into(),
             offers: changed(&old.offers, &new.offers)?,
@@ -81,8 +82,9 @@ impl Update {
     pub fn apply(self, old: &View, mut streams: Vec<Stream>) -> View {
         let Manifest { outline, accounts, meters, .. } = self.manifest;
         streams.iter_mut().zip(meters).for_each(|(stream, meters)| stream.set_meters(meters));
-        let (part, mut kept) = (outline.filled(accounts, streams), old.clone());
+        let (mut part, mut kept) = (outline.filled(accounts, streams), old.clone());
         let Some(erased) = self.erased else { return part.sharing(old) };
+        part.added = crate::added::changed(old.added.clone(), &part.added);
         erased.iter().for_each(|id| _ = kept.groups.remove(id));
         kept.groups.extend(part.groups.clone());
         part.directory.iter().for_each(|(group, it)| kept.directory.insert(*group, it.clone()));

@@ -17,6 +17,7 @@ pub type Deposits = OrdMap<(TenureId, u32), Parcel>;
 pub struct View {
     /// The time of the last command.
     pub time: Time,
+    pub added: crate::AddedRows,
     /// See [`Self::format`].
     pub older_format: Option<u8>,
     /// An outgoing and an incoming tenure of one group can be here together.

@@ -77,6 +77,7 @@ pub fn save(
         &view.mandates,
         (&view.ticks, &view.lineage, view.vaults.closures),
     );
+    super::added::save(saver.output(), last.map(|last| &last.added), &view.added);
     table::save(saver.output(), ROOT.space, &root, last, |old| root_changes(old, view));
     super::witnesses::save(saver.output(), last.map(|last| &last.witnesses), &view.witnesses);
     deposits::save(saver.output(), last.map(|last| &last.deposits), &view.deposits);
