@@ -7,7 +7,6 @@ import {
   type Group,
   type Hash,
   isChannel,
-  type Numbering,
   Refused,
   type Session,
   type StreamState,
@@ -40,7 +39,6 @@ interface Stream {
   readonly timeline: Timeline;
   readonly roster: Roster;
   readonly button: StreamButton;
-  readonly numbering: Numbering;
   state: StreamState;
 }
 
@@ -205,10 +203,11 @@ export class Hall {
     this.unread.askNow();
   }
 
-  private open({ state, member, numbering }: StreamView): void {
+  private open({ state, member, storedMember, numbering }: StreamView): void {
     const id = state.head.stream;
     const known = this.streams.get(id);
-    const parting = known?.numbering.parting(numbering) ?? null;
+    const old = known?.state.numbering ?? numbering;
+    const parting = numbering.continues(old) ? null : old.parting(numbering);
     if (id === this.group.id) {
       this.people.holdTo(state.edits);
       if (parting !== null) this.people.refresh();
@@ -219,7 +218,6 @@ export class Hall {
       this.setState(known, state);
       // A loss has taken the newest rows.
       if (parting !== null) known.timeline.keepOnly(numbering, parting);
-      this.streams.set(id, { ...known, numbering });
       return;
     }
     // New, or joined anew with another floor.
@@ -232,12 +230,14 @@ export class Hall {
       return page.filter((commit, index) => index === 0 || !commit.isSkippable);
     };
     const readAt = async (start: bigint) => (await this.group.read(id, { kind: "From", start, count: 1 })).page[0];
-    const timeline = new Timeline(member, this.context, readBefore, readAt, (last) => this.markRead(last));
+    const timeline = new Timeline(member, storedMember.floor, this.context, readBefore, readAt, (last) =>
+      this.markRead(last),
+    );
     timeline.root.hidden = id !== this.selected;
     byId("timelines").append(timeline.root);
     const roster = new Roster(this.group, id, this.people, () => this.drawMembers());
     const button = known?.button ?? this.addButton(id);
-    this.streams.set(id, { timeline, roster, button, numbering, state });
+    this.streams.set(id, { timeline, roster, button, state });
     if (id === this.selected) this.loadMembers();
     this.drawMembers();
   }

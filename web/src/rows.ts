@@ -114,6 +114,8 @@ function describe(
       return ["This channel began"];
     case "Later":
       return [author, " did something that only a later release can show"];
+    case "Jump":
+      return ["The server restarted"];
     case "Upgrade":
       return ["The server moved this stream to a newer format"];
     case "Close":

@@ -1,6 +1,6 @@
 // One stream's commits on screen, from the floor or the oldest that was loaded.
 
-import { type Commit, indexOf, type Member, type Numbering, type Placed, textOf, withholds } from "guildhall";
+import { type Commit, type Member, type Numbering, type Placed, textOf, withholds } from "guildhall";
 import { button, count, element } from "./dom.js";
 import { showProblem } from "./problems.js";
 import { outlast } from "./retry.js";
@@ -53,6 +53,8 @@ export class Timeline {
 
   constructor(
     readonly member: Placed<Member>,
+    /** How many commits lie below their floor. */
+    private readonly hidden: bigint,
     private readonly context: RowContext,
     private readonly readBefore: (end: bigint) => Promise<readonly Commit[]>,
     private readonly readAt: (position: bigint) => Promise<Commit | undefined>,
@@ -234,13 +236,13 @@ export class Timeline {
       const older = button(
         "older",
         () => this.loadOlder(oldest),
-        `Load older (${count(indexOf(oldest) - indexOf(floor), "commit")} above your floor)`,
+        `Load older (${count((this.rows[0]?.commit.index ?? 0n) - this.hidden, "commit")} above your floor)`,
       );
       older.disabled = this.purgesWhileLoading !== null;
       this.top.replaceChildren(older);
       return;
     }
-    const hidden = indexOf(floor);
+    const { hidden } = this;
     const words =
       hidden === 0n
         ? "This is the start of the stream."

@@ -55,7 +55,7 @@ export type {
   PlacedInvite as Invite,
   PlacedMember as Member,
 } from "./rules/placed.js";
-export { indexOf, type Numbering } from "./rules/positions.js";
+export type { Numbering } from "./rules/positions.js";
 export type { Chain, Tenure } from "./verify/chain.js";
 export { type Finding, verifyEvidence } from "./verify/evidence.js";
 export type { Preview } from "./verify/preview.js";

@@ -57,7 +57,9 @@ class Exchange {
     const { statement, results } = verifyReceipts(this.chain, this.request.value, frame);
     return {
       time: statement.value.time,
-      results: results.map((result) => (typeof result === "string" ? { refused: result } : { receipt: result })),
+      results: results.map((it) =>
+        typeof it === "string" ? { refused: it } : { receipt: { stream: it.stream, position: it.position, id: it.id } },
+      ),
     };
   }
 

@@ -25,10 +25,14 @@ function progress(value: [number, number] | { left: [number, number] } | null): 
   return value ? { ...(progress(value.left) as Cursor), isLeft: true } : undefined;
 }
 
-for (const { name, mode, before, range, has, counted, after, delivered } of vectors("cursors").steps) {
+for (const { name, mode, jumps = [], before, range, has, counted, after, delivered } of vectors("cursors").steps) {
   test(`steps: ${name}`, () => {
     const [from, commits] = [progress(before) as Cursor, has.map((it: number) => ({ position: BigInt(it) }))];
-    const to = cursorAfter(from, mode, BigInt(range[0]), BigInt(range[1]), commits);
+    const made = jumps.map((it: Record<string, number>) => ({
+      index: BigInt(it.index ?? 0),
+      position: BigInt(it.position ?? 0),
+    }));
+    const to = cursorAfter(from, mode, BigInt(range[0]), BigInt(range[1]), commits, made);
     const due = has.filter((it: number) => isDue(from, to, BigInt(it), counted.includes(it)));
     assert.deepEqual([to, due], [progress(after), delivered]);
   });

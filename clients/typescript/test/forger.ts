@@ -25,6 +25,7 @@ const EMPTY: Settings = {
     format: 1,
     closed: null,
     losses: [],
+    jumps: [],
     extensions: [],
     rules: NO_RULES,
     namings: [null, null] as const,

@@ -12,7 +12,7 @@ import { SecretKey, signatureHolds } from "../src/rules/keys.js";
 import { formatLink, parseHint, parseLink } from "../src/rules/link.js";
 import { LAST_PATH, provenRows } from "../src/rules/map.js";
 import { Sealer } from "../src/rules/ordered.js";
-import { Numbering, positionIn } from "../src/rules/positions.js";
+import { firstPosition, Numbering } from "../src/rules/positions.js";
 import { settingsAfter } from "../src/rules/settings.js";
 import { settingsHash } from "../src/rules/text.js";
 import { append, openTip } from "../src/rules/tip.js";
@@ -182,9 +182,12 @@ test("chains and cards", () => {
 
 test("positions", () => {
   const { streams } = vectors("positions");
-  const all: Numbering[] = streams.map((it: Json) => new Numbering(it.losses.map(BigInt), positionIn(it, 0n)));
+  const jump = (it: Json) => ({ index: BigInt(it.index), position: BigInt(it.position) });
+  const all: Numbering[] = streams.map(
+    (it: Json) => new Numbering(it.losses.map(BigInt), firstPosition(it), it.jumps.map(jump)),
+  );
   for (const [at, ours] of all.entries()) {
-    const { loss: _, losses: __, ...expected } = streams[at];
+    const { loss: _, losses: __, jumps: ___, ...expected } = streams[at];
     const bound = ([position]: Json) => [position, ours.index(BigInt(position)), ours.has(BigInt(position))];
     const found = {
       positions: expected.positions.map((_: unknown, index: number) => ours.position(BigInt(index))),
@@ -192,6 +195,7 @@ test("positions", () => {
       survivors: ours.survivors({ start: 2n, end: 2n ** 40n + 7n }),
       lost: expected.lost.map(([next, end]: Json) => [next, end, ours.lostSince(BigInt(next), BigInt(end))]),
       partings: all.map((other) => ours.parting(other)),
+      brought_back: all.map((old) => ours.broughtBack(old)),
     };
     assert.deepEqual(shown(found), expected);
   }
@@ -200,7 +204,7 @@ test("positions", () => {
 test("unread", () => {
   const { counts, headers } = vectors("unread");
   for (const it of counts) {
-    const numbering = new Numbering(it.losses.map(BigInt), positionIn(it, 0n));
+    const numbering = new Numbering(it.losses.map(BigInt), firstPosition(it));
     const unread = unreadRange(numbering, BigInt(it.marker), BigInt(it.joined), BigInt(it.size));
     const count = ofOthers(BigInt(it.messages), it.own.map(BigInt), unread, numbering);
     assert.deepEqual([[unread.start, unread.end].map(Number), count], [it.unread, it.count], it.name);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use guildhall_machine::history::Reader;
 use guildhall_machine::{Command, HomeStep, Span, TenureId};
-use guildhall_protocol::{ChainPart, Head, Hint, PublicKey, index_of};
+use guildhall_protocol::{ChainPart, Head, Hint, PublicKey};
 use guildhall_replica::peer::{Dependents, PeerFrame};
 use guildhall_replica::{Answer, Load};
 
@@ -112,7 +112,7 @@ impl LocalTenure {
             let end = Reader::new(stream, archive, reach).seal_of(former)?;
             Ok(stream.state().roster.iter().any(|(user, it)| {
                 it.profile.home.is_none()
-                    && Some(index_of(it.joined)) < end
+                    && Some(it.joined) < end
                     && *user != group.tenure.chain.owner()
             }))
         };

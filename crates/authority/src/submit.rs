@@ -73,6 +73,7 @@ impl LocalTenure {
                 *header = header.blanked();
             }
         }
+        verdicts.extend(offsets(&cut, &verdicts));
         let statement = cut.sign(Some(digest), Vec::new(), verdicts);
         Ok(one(self.stapled(Frame::Verdicts(statement).to_bytes())))
     }
@@ -212,13 +213,14 @@ impl LocalTenure {
         let (mut current, mut retractions) = (None, vec![None; writes.len()]);
         for (write, retraction) in writes.iter_mut().zip(&mut retractions) {
             let Addressed { stream, entry } = &write.addressed;
-            let Some(index) = entry.content.cites() else { continue };
+            let Some(position) = entry.content.cited() else { continue };
             let cut = match &current {
                 Some(cut) => cut,
                 None => current.insert(self.current().await?),
             };
             if cut.grant(entry.author, *stream).is_some() {
                 let stream = cut.group.streams[stream].clone();
+                let index = stream.jumps().index_of(position);
                 let ranking = cut.group.basis_of(stream.tip().stream()).unwrap_or(stream.clone());
                 let role = ranking.state().roster.get(&entry.author).map(|member| member.role);
                 let is_purge = matches!(entry.content, Content::Purge { .. });
@@ -306,4 +308,17 @@ fn judge_stranger(cut: &Cut, write: &Write) -> Option<Written> {
         }
     };
     Some(Written::Refused(refusal))
+}
+
+/// The [`Verdict::Offsets`] that must follow `verdicts`, if any must.
+fn offsets(cut: &Cut, verdicts: &[Verdict]) -> Option<Verdict> {
+    let offset = |verdict: &Verdict| {
+        let Verdict::Committed(header) = verdict else { return None };
+        let jumps = cut.group.streams.get(&header.stream).filter(|_| !header.is_blank())?.jumps();
+        let position =
+            jumps.position(cut.group.tenure.chain.tenure(header.tenure)?, header.position);
+        Some(guildhall_protocol::within_loss(position) - header.position)
+    };
+    let offsets = || verdicts.iter().map(|verdict| offset(verdict).unwrap_or(0));
+    offsets().any(|it| it > 0).then(|| Verdict::Offsets(offsets().collect()))
 }

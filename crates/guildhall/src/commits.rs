@@ -148,6 +148,7 @@ pub fn content_json(content: &Content) -> (&'static str, Value) {
         }
         Content::Later(kind) => ("unknown", json!({ "tag": kind.tag })),
         Content::Upgrade => ("upgrade", json!({})),
+        Content::Jump { .. } => ("jump", json!({})),
         Content::Offer { user } => about("offer", user),
         Content::Accept => ("accept", json!({})),
         Content::Decline => ("decline", json!({})),
@@ -289,6 +290,7 @@ impl Names {
             Content::Home { home, .. } => {
                 format!("noted the addresses of the home {}", short(home))
             }
+            Content::Jump { .. } => "restarted, and went on at a later position".into(),
             Content::Close(_) => "closed the circle, whose last member had gone".into(),
             Content::Loss { first_lost, .. } => {
                 format!("went on from a copy; any commits from {first_lost} until here are lost")

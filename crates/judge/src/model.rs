@@ -63,14 +63,17 @@ impl Purges {
     /// `commits` are in order, each with its position.
     fn new<'a>(commits: impl IntoIterator<Item = (u64, &'a Fact)>) -> Self {
         let (mut purges, mut expired) = (FxHashMap::default(), 0);
+        let mut jumps = crate::fold::Jumps::default();
         for (position, fact) in commits {
+            jumps.note(position, fact);
             let mut cover = |range: Range<u64>| {
                 let covered = range.start..range.end.min(position);
                 covered.for_each(|covered| _ = purges.entry(covered).or_insert(position));
             };
             match *fact {
-                Fact::Purge(ref ranges) => ranges.iter().cloned().for_each(cover),
+                Fact::Purge(ref ranges) => ranges.iter().for_each(|it| cover(jumps.indexes(it))),
                 Fact::Expire { before } => {
+                    let before = jumps.index(before);
                     cover(expired..before);
                     expired = before.max(expired);
                 }
@@ -126,7 +129,7 @@ pub struct StreamModel<'a> {
     pub slots: Option<&'a [Slot]>,
     /// In order of position.
     pub breaches: Vec<(u64, Breach)>,
-    /// With no final history, a purge that got no receipt may have covered anything.
+    /// With no final history, a purge that got no receipt, or follows a jump, may have covered anything.
     pub has_unknown_purges: bool,
     /// The first slot from after the circle's time was up. Its authority may then purge all texts.
     pub spent_at: Option<u64>,
@@ -160,7 +163,14 @@ impl<'a> StreamModel<'a> {
                 Purges::new(std::collections::BTreeMap::from_iter(saved))
             }
         };
-        let has_unknown_purges = slots.is_none() && purging().any(|one| one.receipt().is_none());
+        // No write shows a jump.
+        let is_placed = |one: &Write| match (&one.fact, one.receipt()) {
+            (Fact::Purge(ranges), Some(receipt)) => ranges
+                .iter()
+                .all(|it| crate::fold::Jumps::default().index(it.end) <= receipt.position),
+            _ => false,
+        };
+        let has_unknown_purges = slots.is_none() && !purging().all(|one| is_placed(one));
         let prefixes = prefixes(slots.unwrap_or_default(), writes);
         let (breaches, members, values) = Default::default();
         let mut model = Self {
@@ -223,7 +233,12 @@ impl<'a> StreamModel<'a> {
                 Fact::Message => {}
                 Fact::Expire { before } => {
                     let kept_s = if is_spent { Some(0) } else { state.settings.retention_s };
-                    let newest = before.checked_sub(1).and_then(|newest| self.slot(newest));
+                    let newest = state
+                        .settings
+                        .jumps
+                        .index(before)
+                        .checked_sub(1)
+                        .and_then(|newest| self.slot(newest));
                     let age_s = newest.map_or(u32::MAX, |old| slot.time.saturating_sub(old.time));
                     if kept_s.is_none_or(|kept_s| age_s < kept_s) {
                         state.breaches.push((position, Breach::EarlyExpiry));

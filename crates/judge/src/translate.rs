@@ -166,9 +166,9 @@ fn content_fact(users: &mut impl Numbering, stream: StreamId, entry: Option<&Ent
         }
         Content::Revoke { key } => Fact::Revoke(digest(&key.0)),
         Content::Retract { .. } | Content::Purge { .. } | Content::Missing { .. } => {
-            Fact::Purge(content.purged().into())
+            Fact::Purge(content.named().into())
         }
-        Content::Expire { before, .. } => Fact::Expire { before: protocol::index_of(*before) },
+        Content::Expire { before, .. } => Fact::Expire { before: *before },
         content @ (Content::Certify { user, certificate }
         | Content::CertifyAtHome { user, certificate }) => {
             let recovery = protocol::recovery_id(*user, certificate.recovery);
@@ -198,6 +198,7 @@ fn content_fact(users: &mut impl Numbering, stream: StreamId, entry: Option<&Ent
         Content::Upgrade => Fact::Upgrade,
         Content::Close(closing) => Fact::Close(users.number(&closing.user)),
         Content::Seal { .. } => Fact::Seal,
+        Content::Jump { position } => Fact::Jump(*position),
         &Content::Loss { tenure, first_lost, .. } => Fact::Loss { tenure, first_lost },
         Content::HandoffAborted { .. }
         | Content::Home { .. }
@@ -290,6 +291,7 @@ fn settings(settings: &protocol::Settings) -> fold::Settings {
         format,
         closed,
         losses: _,
+        ref jumps,
         extensions: _,
         namings,
         rules:
@@ -330,6 +332,7 @@ fn settings(settings: &protocol::Settings) -> fold::Settings {
         format,
         closed,
         rules,
+        jumps: fold::Jumps(jumps.iter().map(|it| (it.index, it.position)).collect()),
     }
 }
 

@@ -44,11 +44,13 @@ impl Group {
         else {
             return Ok(());
         };
-        let size = self.streams.get(stream).map_or(0, |held| held.size());
+        let is_held = |held: &Arc<Stream>| {
+            entry.content.cites(held.jumps()).is_some_and(|it| it < held.size())
+        };
         let is_recent = match write.cited {
             Some(first) => now < first.time.saturating_add(RECENT_S),
             // Every replay has the slot, and must count as the authority did.
-            None if entry.content.cites().is_some_and(|it| it < size) => {
+            None if self.streams.get(stream).is_some_and(is_held) => {
                 return Err(Refusal::Guarded);
             }
             None => true,

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use guildhall_protocol::limits::MISSING_RANGES_MAX;
-use guildhall_protocol::{Chain, Content, Index, Positions, Slot, StreamId, decode, index_of};
+use guildhall_protocol::{Chain, Content, Index, Positions, Slot, StreamId, decode};
 
 use crate::format::{Rule, Rules};
 use crate::history::{Stream, merged};
@@ -59,7 +59,7 @@ impl Stream {
             true => state.has_text_at(slot),
             false => state.uses_text_at(slot),
         };
-        let found = Vec::from_iter(found.iter().map(|it| index_of(it.start)..index_of(it.end)));
+        let found = Vec::from_iter(found.iter().map(|it| self.jumps().indexes_of(it)));
         let singles = found.iter().filter(|it| it.start + 1 == it.end).map(|it| it.start);
         let stripped = state.names.awaited.keys().map(|(_, slot)| *slot);
         let names = singles.chain(stripped).filter(|slot| has_name(*slot));

@@ -20,12 +20,15 @@ impl Group {
         }
         // That commit has the founder's name too, which is the one that its author would be after.
         let has_first_name = state.settings.namings[0].is_some_and(|it| it.position == 0);
-        if held.tip().is_group_wide() && has_first_name && entry.content.singles().contains(&0) {
+        if held.tip().is_group_wide()
+            && has_first_name
+            && entry.content.singles(held.jumps()).contains(&0)
+        {
             return Err(Refusal::NotAllowed);
         }
         // Every replay has the slot, and must count as the authority did.
-        let is_unread =
-            write.cited.is_none() && entry.content.cites().is_some_and(|it| it < held.size());
+        let is_unread = write.cited.is_none()
+            && entry.content.cites(held.jumps()).is_some_and(|it| it < held.size());
         if is_unread && state.judges_by_age(entry) { Err(Refusal::Guarded) } else { Ok(()) }
     }
 }

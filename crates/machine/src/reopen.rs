@@ -94,7 +94,7 @@ impl Group {
     fn loss_slot(&self, stream: StreamId, chain: &Chain) -> Option<Content> {
         let held = &self.streams[&stream];
         let owner = held.state().new_owner(held.tip(), chain.current());
-        let first_lost = chain.tenure(held.tip().tenure())?.position(held.size());
+        let first_lost = held.next_position(chain)?;
         Some(Content::Loss { tenure: chain.current().number, first_lost, owner })
     }
 }

@@ -21,7 +21,7 @@ pub fn of_slots(start: u64, slots: &Slots) -> u64 {
     let others = slots.encoded().filter(|slot| Slot::message_time(slot).is_none());
     let of_other = |encoded: &[u8]| {
         let slot = Slot::joiner(encoded).is_none().then(|| decode::<Slot>(encoded).ok()).flatten();
-        let ranges = slot.as_ref().and_then(Slot::entry).map_or(0, |it| it.content.purged().len());
+        let ranges = slot.as_ref().and_then(Slot::entry).map_or(0, |it| it.content.named().len());
         2 * ROW_BYTES + 2 * USER_BYTES + 2 * INDEX_BYTES * ranges as u64
     };
     let rows: u64 = others.map(of_other).sum();

@@ -151,7 +151,7 @@ impl View {
             }
             let circle = &sequencer.group.streams[name];
             if has_abandoned_messages(circle) {
-                let before = chain.current().position(circle.size());
+                let before = circle.next_position(&chain)?;
                 sequencer.author(*name, Content::Expire { before, retention_s: 0 }, None).ok()?;
             }
         }

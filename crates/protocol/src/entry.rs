@@ -9,8 +9,8 @@ use crate::codec::hash_parts;
 use crate::limits::HOME_CONTACTS_MAX;
 use crate::{
     Annex, Certificate, Claim, Closing, CommitId, Contact, FORMAT_3, FORMAT_VERSION, GroupId, Hash,
-    InviteTerms, NewOwner, OwnerChange, Policy, Profile, PublicKey, Role, SecretKey, Setting,
-    Signature, Signed, StreamId, Tag, Time, bounded, hash, index_of,
+    InviteTerms, Jumps, NewOwner, OwnerChange, Policy, Profile, PublicKey, Role, SecretKey,
+    Setting, Signature, Signed, StreamId, Tag, Time, bounded, hash,
 };
 
 /// Random bytes that make an entry unique, and its hash unguessable once it is purged.
@@ -118,6 +118,9 @@ pub enum Content {
     /// The owner makes an invite the group's own, which [lasts](crate::Gate::is_lasting) whatever
     /// becomes of its maker, or undoes that. Group-wide stream only.
     KeepInvite { key: PublicKey, is_lasting: bool },
+    /// By the authority, which has stopped uncleanly: this commit has `position`, and those that it
+    /// passes over are never used. See [`Jumps`].
+    Jump { position: u64 },
 }
 
 /// The part of an entry's kind that its commit id shows even after a purge.
@@ -166,6 +169,7 @@ impl Content {
                 | Self::Close(_)
                 | Self::Home { .. }
                 | Self::Loss { .. }
+                | Self::Jump { .. }
                 | Self::Certify { .. }
                 | Self::CertifyAtHome { .. }
                 | Self::Rehome { .. }
@@ -199,22 +203,27 @@ impl Content {
         if let Self::Loss { tenure, .. } = *self { Some(tenure) } else { None }
     }
 
-    /// The earlier index whose [`crate::Facts`] the fold needs to judge this content.
-    pub fn cites(&self) -> Option<u64> {
+    /// The earlier position whose [`crate::Facts`] the fold needs to judge this content.
+    pub fn cited(&self) -> Option<u64> {
         match self {
-            Self::Retract { position, .. } => Some(index_of(*position)),
-            Self::Purge { ranges } => Some(index_of(ranges.first()?.start)),
-            Self::Expire { before, .. } => index_of(*before).checked_sub(1),
+            Self::Retract { position, .. } => Some(*position),
+            Self::Purge { ranges } => Some(ranges.first()?.start),
+            Self::Expire { before, .. } => (crate::within_loss(*before) > 0).then(|| before - 1),
             _ => None,
         }
     }
 
+    /// Its index, in a stream with these `jumps`.
+    pub fn cites(&self, jumps: &Jumps) -> Option<u64> {
+        Some(jumps.index_of(self.cited()?))
+    }
+
     /// The ascending ranges of indexes whose messages this content purges. The fold has seen to it
-    /// that it names no lost position.
-    pub fn purged(&self) -> std::borrow::Cow<'_, [Positions]> {
+    /// that it names no position in a hole.
+    pub fn purged(&self, jumps: &Jumps) -> std::borrow::Cow<'_, [Positions]> {
         let mut ranges = self.named();
-        if ranges.last().is_some_and(|last| index_of(last.end) != last.end) {
-            ranges.to_mut().iter_mut().for_each(|it| *it = index_of(it.start)..index_of(it.end));
+        if ranges.last().is_some_and(|last| jumps.index_of(last.end) != last.end) {
+            ranges.to_mut().iter_mut().for_each(|it| *it = jumps.indexes_of(it));
         }
         ranges
     }

@@ -142,7 +142,8 @@ impl Evidence {
         let [first, second] = tenures.map(|number| chain.tenure(number).map(|it| it.loss));
         let head = head.filter(|_| first == second).ok_or(EvidenceError::NoConflict)?;
         let (stream, tenure) = (head.stream, chain.tenure(tenures[0]));
-        let position = tenure.map_or(head.position, |it| it.position(head.position));
+        let position =
+            tenure.map_or(head.position, |it| it.first_position().saturating_add(head.position));
         Ok(Finding { stream, position, tenures })
     }
 }

@@ -66,7 +66,7 @@ impl Content {
 impl Settings {
     /// Whether `index` follows one of their loss slots, and ascending `ranges` lie before that.
     pub(crate) fn admit_missing(&self, ranges: &[Positions], index: u64) -> bool {
-        let lost = self.losses.iter().find(|lost| crate::index_of(**lost) + 1 == index);
+        let lost = self.losses.iter().find(|lost| self.jumps.index_of(**lost) + 1 == index);
         lost.zip(ranges.last()).is_some_and(|(lost, last)| last.end <= *lost)
     }
 }
@@ -102,7 +102,9 @@ impl State {
         let fits = match entry.content {
             Content::Create { .. } | Content::BeginChannel(_) => true,
             Content::Loss { .. } => entry.version == self.settings.format.max(crate::FORMAT_3),
-            Content::Missing { .. } if entry.version == crate::FORMAT_4 => true,
+            Content::Missing { .. } | Content::Jump { .. } if entry.version == crate::FORMAT_4 => {
+                true
+            }
             Content::Upgrade => entry.version == self.settings.format + 1,
             _ if entry.content.is_by_authority() => entry.version == self.settings.format,
             _ => self.settings.takes(entry.version),
@@ -207,9 +209,9 @@ impl State {
             .then_some(NewOwner { user, is_admitted: role.is_none() })
     }
 
-    /// Whether every position of `range` is that of an earlier commit, and none is lost.
+    /// Whether every position of `range` is that of an earlier commit, with no hole between.
     fn holds(&self, range: Positions, place: &Place<'_>) -> bool {
-        range.end <= place.tenure.position(place.position)
+        range.end <= self.settings.jumps.position(place.tenure, place.position)
             && Numbering::new(&self.settings, place.tenure).survivors(range.clone()).eq([range])
     }
 
@@ -332,7 +334,7 @@ impl State {
             Content::Retract { position, salt_hash } => {
                 // One answer for every miss, so that nothing shows of a slot below the floor.
                 let author = Entry::author_hash(entry.author, *salt_hash);
-                let has_text = entry.content.cites().is_some_and(|it| self.has_text_at(it));
+                let has_text = self.has_text_at(self.settings.jumps.index_of(*position));
                 let own = |facts: Facts| {
                     (facts.class == Class::Message || has_text) && facts.author == author
                 };
@@ -384,6 +386,9 @@ impl State {
                 tip.is_group_wide()
                     && !contacts.is_empty()
                     && contacts.iter().all(|it| it.hint().server == home && it.within_limits())
+            }
+            Content::Jump { position } => {
+                self.settings.jumps.admit(place.tenure, place.position, position)
             }
             Content::Loss { owner, .. } => owner == self.new_owner(tip, place.tenure),
             Content::Missing { ref ranges } => {

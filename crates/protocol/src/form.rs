@@ -30,7 +30,7 @@ impl Content {
                 FORMAT_3..=FORMAT_VERSION
             }
             Self::Channel(_) | Self::BeginChannel(_) => crate::FORMAT_4..=FORMAT_VERSION,
-            Self::Rehome { .. } => crate::FORMAT_4..=FORMAT_VERSION,
+            Self::Rehome { .. } | Self::Jump { .. } => crate::FORMAT_4..=FORMAT_VERSION,
             Self::Later(_) | Self::Set(Setting::Later(_)) => crate::FORMAT_4..=FORMAT_VERSION,
             Self::Timeout { .. } | Self::KeepInvite { .. } => crate::FORMAT_4..=FORMAT_VERSION,
             Self::Add { .. } => FORMAT_1..=FORMAT_1,

@@ -415,6 +415,19 @@ pub enum Verdict {
     Later(Extension),
     /// The answer to [`crate::Operation::Preview`], under the statement's one head.
     Preview(Box<crate::Preview>),
+    /// After the verdicts on a request's entries, unless all are 0: for each, what [jumps](crate::Jumps)
+    /// add to the position of its commit.
+    Offsets(#[serde(deserialize_with = "bounded::list::<ENTRIES_MAX, _, _>")] Vec<u64>),
+}
+
+impl Verdict {
+    /// Those on a request's entries, and their [offsets](Self::Offsets) if any are given.
+    pub fn split_offsets(verdicts: &[Self]) -> (&[Self], Option<&[u64]>) {
+        match verdicts.split_last() {
+            Some((Self::Offsets(offsets), rest)) => (rest, Some(offsets)),
+            _ => (verdicts, None),
+        }
+    }
 }
 
 /// A place in a circle, which the member can accept or decline.

@@ -46,6 +46,11 @@ pub struct Refold<'a> {
 }
 
 impl Refold<'_> {
+    /// Those so far.
+    pub fn jumps(&self) -> &crate::Jumps {
+        self.ledger.state.jumps()
+    }
+
     /// Whether the next message can be judged by its `author` alone.
     pub fn lets_post(&self, author: &crate::PublicKey) -> bool {
         let Ledger { tip, state, .. } = &*self.ledger;
@@ -218,9 +223,14 @@ impl Ledger {
         Ok(Some(Citation { size, group: Some(state) }))
     }
 
+    /// The position of the next commit, unless that is a jump or a loss slot.
+    pub fn next_position(&self, chain: &Chain) -> Option<u64> {
+        Some(self.state.jumps().position(chain.tenure(self.tip.tenure())?, self.tip.size()))
+    }
+
     /// The part of the later purge `entry` that names commits which are here. It is no longer signed.
     pub fn held_part(&self, chain: &Chain, entry: &Entry) -> Option<Entry> {
-        let end = chain.tenure(self.tip.tenure())?.position(self.tip.size());
+        let end = self.next_position(chain)?;
         let mut part = entry.clone();
         match &mut part.content {
             Content::Retract { position, .. } if *position < end => {}
@@ -348,7 +358,8 @@ impl Ledger {
         cited: Option<Facts>,
         counter: Counter,
     ) -> Result<Roots, Refusal> {
-        let tenure = chain.tenure_of(&entry.content, self.tip.tenure(), position);
+        let tenure =
+            chain.tenure_of(&entry.content, self.tip.tenure(), (position, self.state.jumps()));
         let tenure = tenure.ok_or(Refusal::StaleChain)?;
         let settings = Arc::as_ptr(&self.state.settings);
         self.state.fold(

@@ -32,6 +32,7 @@ mod frame;
 mod ids;
 mod index;
 mod invite;
+mod jumps;
 mod keyring;
 mod keys;
 mod later;
@@ -114,6 +115,7 @@ pub use ids::{
 };
 pub use index::{Index, PlacedHead, Position};
 pub use invite::{Hint, InviteLink, LinkError};
+pub use jumps::{Jump, Jumps};
 pub use keyring::{KeyError, Keyring};
 pub use keys::{Claim, SecretKey, Signed};
 pub use ledger::{Ledger, Move, Refold, ReplayError};
@@ -139,7 +141,7 @@ pub use past::Past;
 pub use phrase::{Phrase, PhraseError};
 pub use placed::{Indexed, Placed};
 pub use policy::{Block, Blocked, Quota};
-pub use positions::{Numbering, index_of, loss_of};
+pub use positions::{Numbering, loss_of, within_loss};
 pub use preview::Preview;
 pub use refusal::Refusal;
 pub use request::{

@@ -206,11 +206,16 @@ impl Chain {
 
     /// The tenure that commits `content` at `index` of a stream which has come to the tenure `reached`.
     /// `None` if the chain lacks it, or if this is a loss slot that cannot be there.
-    pub(crate) fn tenure_of(&self, content: &Content, reached: u32, index: u64) -> Option<&Tenure> {
+    pub(crate) fn tenure_of(
+        &self,
+        content: &Content,
+        reached: u32,
+        (index, jumps): (u64, &crate::Jumps),
+    ) -> Option<&Tenure> {
         let reached = self.tenure(reached)?;
         let Content::Loss { tenure, first_lost, .. } = *content else { return Some(reached) };
         let follows = |next: &&Tenure| next.copied.is_some() && next.number > reached.number;
-        self.tenure(tenure).filter(follows).filter(|_| first_lost == reached.position(index))
+        self.tenure(tenure).filter(follows).filter(|_| first_lost == jumps.position(reached, index))
     }
 
     /// Whether `loss` may be the next record, if it follows the last and its signatures hold.

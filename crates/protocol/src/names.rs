@@ -109,7 +109,7 @@ impl State {
         if content.class() != Class::Purge || matches!(content, Content::Expire { .. }) {
             return;
         }
-        for single in content.singles() {
+        for single in content.singles(&self.settings.jumps) {
             if let Some(user) = self.names.users.remove(&single) {
                 self.roster.update(&user, |member| member.clear_name());
                 self.release(single);
@@ -119,7 +119,11 @@ impl State {
         }
         // Its longer ranges may stand for an expiry.
         let spares = matches!(content, Content::Missing { .. }) && entry.version >= crate::FORMAT_4;
-        for range in content.purged().iter().filter(|it| !spares || it.start + 1 == it.end) {
+        for range in content
+            .purged(&self.settings.jumps)
+            .iter()
+            .filter(|it| !spares || it.start + 1 == it.end)
+        {
             while let Some(&slot) = self.names.former.range(range.clone()).next().map(|it| it.0) {
                 self.names.former.remove(&slot);
                 self.names.stripped.insert(slot, position);

@@ -3,7 +3,7 @@
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 
-use crate::{Positions, ReplayError, Slot};
+use crate::{Jumps, Positions, ReplayError, Slot};
 
 /// For each purge still to come, the runs of slots that name it. Cloning is cheap.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -32,12 +32,12 @@ impl Owed {
     }
 
     /// Notes the slot at `position`, and settles what was owed by that position.
-    pub fn read(&mut self, position: u64, slot: &Slot) -> Result<(), ReplayError> {
+    pub fn read(&mut self, position: u64, slot: &Slot, jumps: &Jumps) -> Result<(), ReplayError> {
         if !self.0.is_empty()
             && let Some(runs) = self.0.remove(&position)
         {
             self.1 -= runs.len();
-            let purged = slot.entry().map(|entry| entry.content.purged()).unwrap_or_default();
+            let purged = slot.entry().map(|entry| entry.content.purged(jumps)).unwrap_or_default();
             // The first position of a run that the purge leaves out. It steps by whole ranges.
             let uncovered = |Positions { mut start, end }| {
                 let later = &purged[purged.partition_point(|range| range.end <= start)..];
@@ -110,7 +110,7 @@ mod tests {
             let (key, content) = (SecretKey::from_seed([1; 32]), Content::Purge { ranges });
             let entry = Entry::sign(&key, GroupId::ZERO, StreamId::ZERO, [0; 16], 0, content);
             let mut owed = Owed::from(OrdMap::unit(END, Vector::from_iter([2..3, 5..END])));
-            owed.read(END, &Slot::Full { time: 0, entry, changes: Vec::new() })
+            owed.read(END, &Slot::Full { time: 0, entry, changes: Vec::new() }, Jumps::NONE)
         };
         assert_eq!(settle(vec![2..3, 4..9, 9..END]), Ok(()));
         assert_eq!(settle(vec![0..9, 10..END]), Err(ReplayError::Unjustified(9)));

@@ -84,7 +84,7 @@ impl Content {
     /// How many positions it purges.
     pub fn purged_count(&self) -> u32 {
         let length = |it: &crate::Positions| u32::try_from(it.end.saturating_sub(it.start));
-        self.purged().iter().map(|it| length(it).unwrap_or(u32::MAX)).fold(0, u32::saturating_add)
+        self.named().iter().map(|it| length(it).unwrap_or(u32::MAX)).fold(0, u32::saturating_add)
     }
 }
 

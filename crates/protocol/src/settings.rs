@@ -9,8 +9,8 @@ use crate::ending::{Ending, extended};
 use crate::limits::{CHAIN_RECORDS_MAX, KEYS_BYTES_MAX, KEYS_MAX};
 use crate::rules::RulesIn3;
 use crate::{
-    Content, Entry, Extensions, FORMAT_1, FORMAT_2, FORMAT_3, FORMAT_4, Naming, PublicKey, Rule,
-    Rules, Time,
+    Content, Entry, Extensions, FORMAT_1, FORMAT_2, FORMAT_3, FORMAT_4, Jumps, Naming, PublicKey,
+    Rule, Rules, Time,
 };
 
 /// How much history a new member may read.
@@ -67,6 +67,9 @@ pub struct Settings {
     /// For each loss slot, the first position that was lost. Its index is that slot's.
     #[serde(default)]
     pub losses: Vec<u64>,
+    /// Where its positions have jumped. A stream of any format may have some.
+    #[serde(default)]
+    pub jumps: Jumps,
     /// Of the name and of the topic, each if it was set in format 3 and is not empty.
     #[serde(default)]
     pub namings: [Option<Naming>; 2],
@@ -91,7 +94,16 @@ pub struct Closing {
 impl Default for Settings {
     fn default() -> Self {
         let keys = Keys(BTreeMap::new());
-        Self::unpacked((String::new(), String::new(), None, None, false, keys, Ending::Absent))
+        let (name, topic) = <_>::default();
+        Self::unpacked((
+            name,
+            topic,
+            FullSince(None, Jumps::default()),
+            None,
+            false,
+            keys,
+            Ending::Absent,
+        ))
     }
 }
 
@@ -113,6 +125,28 @@ struct Losses(
     #[serde(deserialize_with = "crate::bounded::list::<CHAIN_RECORDS_MAX, _, _>")] Vec<u64>,
 );
 
+/// Every format has this option, so the jumps extend it, if there are any.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(into = "Ending<u64, Jumps>", try_from = "Ending<u64, Jumps>")]
+struct FullSince(Option<u64>, Jumps);
+
+impl From<FullSince> for Ending<u64, Jumps> {
+    fn from(FullSince(start, jumps): FullSince) -> Self {
+        Self::new(start, Some(jumps).filter(|it| !it.is_empty()))
+    }
+}
+
+impl TryFrom<Ending<u64, Jumps>> for FullSince {
+    type Error = &'static str;
+
+    fn try_from(ending: Ending<u64, Jumps>) -> Result<Self, Self::Error> {
+        match ending.split() {
+            (_, Some(jumps)) if jumps.is_empty() => Err("an empty list of jumps is left out"),
+            (start, jumps) => Ok(Self(start, jumps.unwrap_or_default())),
+        }
+    }
+}
+
 /// What format 3 adds.
 type Added = (Losses, Ending<Naming, AddedIn4>, Option<Naming>, RulesIn3);
 
@@ -125,7 +159,7 @@ struct AddedIn4 {
 }
 
 type Packed<Text, Keys> =
-    (Text, Text, Option<u64>, Option<u32>, bool, Keys, Ending<u64, Ending<Closing, Added>>);
+    (Text, Text, FullSince, Option<u32>, bool, Keys, Ending<u64, Ending<Closing, Added>>);
 
 extended!(Settings);
 
@@ -149,6 +183,11 @@ impl Settings {
     /// The policy for members who join now.
     pub fn policy(&self) -> Policy {
         self.full_since.map_or(Policy::SinceJoin, |_| Policy::Full)
+    }
+
+    /// The index of each loss slot.
+    pub fn loss_slots(&self) -> impl Iterator<Item = u64> {
+        self.losses.iter().map(|first_lost| self.jumps.index_of(*first_lost))
     }
 
     /// Whether a member's entry may have this `version`. Format 4 takes those of format 3 too, which
@@ -184,6 +223,7 @@ impl Settings {
                 (settings.format, settings.seal) = (self.format.max(FORMAT_3), None);
                 settings.losses.push(first_lost);
             }),
+            Content::Jump { .. } => changed(&|settings| settings.jumps.note(content, position)),
             Content::Close(closing) => changed(&|settings| settings.closed = Some(*closing)),
             Content::Set(setting) => changed(&|settings| match setting {
                 Setting::Name(name) => {
@@ -229,6 +269,7 @@ impl Settings {
         let added = Ending::new(closed, (format > FORMAT_2).then(in_3));
         let ending = Ending::new(seal, (format > FORMAT_1).then_some(added));
         let keys = BorrowedKeys(&self.keys);
+        let full_since = FullSince(full_since, self.jumps.clone());
         (&self.name, &self.topic, full_since, retention_s, keys_open, keys, ending)
     }
 
@@ -241,7 +282,7 @@ impl Settings {
 
     fn unpacked(packed: Packed<String, Keys>) -> Self {
         let (name, topic, full_since, retention_s, keys_open, Keys(keys), ending) = packed;
-        let (seal, added) = ending.split();
+        let (FullSince(full_since, jumps), (seal, added)) = (full_since, ending.split());
         let (format, closed, (losses, namings, rules, in_4)) = match added.map(Ending::split) {
             None => (FORMAT_1, None, Default::default()),
             Some((closed, None)) => (FORMAT_2, closed, Default::default()),
@@ -263,6 +304,7 @@ impl Settings {
             format,
             closed,
             losses,
+            jumps,
             namings,
             rules: Rules::unpacked(rules, locked, previewed),
             extensions,

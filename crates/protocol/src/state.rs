@@ -41,6 +41,11 @@ pub struct State {
 }
 
 impl State {
+    /// Those of its settings.
+    pub fn jumps(&self) -> &crate::Jumps {
+        &self.settings.jumps
+    }
+
     /// A state from its stored parts. See [`Self::needs_makers`].
     pub fn decoded(
         settings: Arc<Settings>,

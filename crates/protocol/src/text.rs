@@ -76,10 +76,15 @@ impl Content {
 
     /// The positions that this purge names one by one. A name that is in use goes only so: a purge
     /// of a range, such as a wave of spam, must not take those of all who joined meanwhile.
-    pub fn singles(&self) -> Vec<u64> {
+    pub fn named_singly(&self) -> Vec<u64> {
         let ranges =
-            if matches!(self, Self::Expire { .. }) { <_>::default() } else { self.purged() };
+            if matches!(self, Self::Expire { .. }) { <_>::default() } else { self.named() };
         ranges.iter().filter(|it| it.end.wrapping_sub(it.start) == 1).map(|it| it.start).collect()
+    }
+
+    /// Their indexes, in a stream with these `jumps`.
+    pub fn singles(&self, jumps: &crate::Jumps) -> Vec<u64> {
+        self.named_singly().into_iter().map(|position| jumps.index_of(position)).collect()
     }
 }
 
@@ -201,7 +206,7 @@ impl Settings {
 
     /// These settings after a purge, if it takes their name or their topic.
     pub(crate) fn purged_by(&self, purge: &Content) -> Option<Self> {
-        let singles = purge.singles();
+        let singles = purge.singles(&self.jumps);
         singles.iter().find(|position| self.is_named_at(**position))?;
         let mut settings = self.clone();
         for (text, naming) in settings.texts_mut() {
@@ -219,8 +224,9 @@ impl Tagged for Settings {
     fn digest(&self) -> Hash {
         // A copy of all but the keys, which may be many.
         let (name, topic, losses) = (self.name.clone(), self.topic.clone(), self.losses.clone());
-        let (keys, extensions) = (Default::default(), self.extensions.clone());
-        let mut stripped = Self { name, topic, losses, keys, extensions, ..*self };
+        let (keys, extensions, jumps) =
+            (<_>::default(), self.extensions.clone(), self.jumps.clone());
+        let mut stripped = Self { name, topic, losses, jumps, keys, extensions, ..*self };
         for (text, naming) in stripped.texts_mut() {
             naming.iter_mut().for_each(|it| it.cover.strip(text));
         }

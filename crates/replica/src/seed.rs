@@ -163,7 +163,7 @@ impl StreamSeed {
     pub fn commit(&mut self, entry: Entry, time: u32) -> Result<Header, SeedError> {
         let GroupSeed { tenure, archive, .. } = &self.group;
         let facts = |position| Reader::new(&self.stream, archive, Reach::Bulk).facts(position);
-        let cited = entry.content.cites().map(facts).transpose();
+        let cited = entry.content.cites(self.stream.jumps()).map(facts).transpose();
         let cited = cited.map_err(|error| StoreError::Damaged(error.to_string()))?.flatten();
         let hashes = entry.hashes(tenure.id.group, self.tip().stream());
         let basis = (&*tenure.chain, self.wide.as_ref());

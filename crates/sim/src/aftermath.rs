@@ -25,9 +25,10 @@ pub fn replays(
     let (mut ledger, mut owed) =
         (Ledger::start(chain.group(), first.stream, first.tenure), Owed::default());
     let mut step = |commit: &Commit| -> Result<(), ReplayError> {
-        let cited = commit.entry().and_then(|it| commits.get(it.content.cites()? as usize));
+        let cited = commit.entry().and_then(|it| it.content.cites(ledger.state().jumps()));
+        let cited = cited.and_then(|index| commits.get(index as usize));
         ledger.replay_under((chain, wide), commit.slot(), cited.map(|it| it.slot().facts()))?;
-        owed.read(commit.index().0, commit.slot())
+        owed.read(commit.index().0, commit.slot(), ledger.state().jumps())
     };
     commits.iter().try_for_each(|commit| {
         let (stream, position) = (first.stream, commit.position());

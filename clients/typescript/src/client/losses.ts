@@ -1,10 +1,11 @@
 // What a client keeps so that it can follow a declared loss: how each stream is numbered, and the heads from before it.
 
-import { Numbering, positionIn } from "../rules/positions.js";
+import { firstPosition, indexOf, Numbering, positionIn } from "../rules/positions.js";
 import type { Chain } from "../verify/chain.js";
-import { type Infer, list, pair, struct, u64 } from "../wire/bcs.js";
-import { Hash } from "../wire/state.js";
-import { smaller } from "./progress.js";
+import type { StreamState } from "../verify/snapshot.js";
+import { type Codec, type Infer, list, pair, struct, u64 } from "../wire/bcs.js";
+import type { Index, Position } from "../wire/numbers.js";
+import { Hash, Jumps } from "../wire/state.js";
 import { Held } from "./receipts.js";
 
 /** The most heads that are kept aside. The oldest make way. */
@@ -14,8 +15,21 @@ const ASIDE_MAX = 4096;
 const Place = struct({ record: Hash, position: u64 });
 type Place = Infer<typeof Place>;
 
-export const SavedNumbering = struct({ losses: list(u64), base: u64 });
-export const numberingOf = ({ losses, base }: Infer<typeof SavedNumbering>) => new Numbering(losses, base);
+const Runs = struct({ losses: list(u64), base: u64 });
+
+/** An odd base says that jumps follow, which releases before 0.7.0 did not have. */
+export const SavedNumbering: Codec<Pick<Numbering, "losses" | "base" | "jumps">> = {
+  read(reader) {
+    const { losses, base } = Runs.read(reader);
+    return { losses, base: base & ~1n, jumps: base & 1n ? Jumps.read(reader) : [] };
+  },
+  write(writer, { losses, base, jumps }) {
+    Runs.write(writer, { losses, base: base + BigInt(jumps.length > 0) });
+    if (jumps.length > 0) Jumps.write(writer, jumps);
+  },
+};
+export const numberingOf = ({ losses, base, jumps }: Infer<typeof SavedNumbering>) =>
+  new Numbering(losses, base, jumps);
 
 export const SavedLosses = struct({
   numberings: list(pair(Hash, SavedNumbering)),
@@ -32,8 +46,10 @@ export function crossesLoss(old: Chain, next: Chain): boolean {
 }
 
 export class Losses {
-  /** As each stream's last snapshot had it, unless that is plain. */
+  /** As each stream's last snapshot or tail had it, unless that is plain. */
   private readonly numberings = new Map<Hash, Numbering>();
+  /** The hash of the settings from which each was last taken in this run. */
+  readonly numbered = new Map<Hash, Hash>();
   /**
    * Heads that a loss may have taken. Each binds again once a snapshot shows that it did not, so one that is lost
    * stays, in case its branch wins after all.
@@ -44,27 +60,49 @@ export class Losses {
     return this.numberings.get(stream) ?? Numbering.PLAIN;
   }
 
+  /** The index of the commit at `position`, unless that follows a jump that is not known yet. */
+  indexOf(stream: Hash, position: Position): Index {
+    return indexOf(this.numbering(stream).jumps, position);
+  }
+
+  /** The position of what `tenure` has committed at `index`. After a jump that is not known yet, it lies in its hole. */
+  positionOf(
+    tenure: { readonly loss: number },
+    { stream, position: index }: Pick<Held, "stream" | "position">,
+  ): Position {
+    return positionIn(this.numbering(stream).jumps, tenure, index);
+  }
+
   /** Takes `heads`, which tenures of `chain` have signed, out of use. */
   setAside(chain: Chain, heads: readonly Held[]): void {
     for (const head of heads) {
       const tenure = chain.tenures[head.tenure];
-      if (tenure) this.aside.push([{ record: tenure.record, position: positionIn(tenure, head.position) }, head]);
+      if (tenure) this.aside.push([{ record: tenure.record, position: this.positionOf(tenure, head) }, head]);
     }
     this.aside = this.aside.slice(-ASIDE_MAX);
   }
 
   /** Takes a verified numbering. Gives the heads that have survived, and from where `stream` must be delivered again. */
-  follow(chain: Chain, stream: Hash, next: Numbering): { survivors: Held[]; rewind: bigint | null } {
+  follow(chain: Chain, { tip, numbering: next }: StreamState): { survivors: Held[]; rewind: bigint | null } {
+    const [{ stream }, old] = [tip, this.numbering(tip.stream)];
+    this.numbered.set(stream, tip.roots.settings);
+    // A snapshot may have been overtaken by one that shows a later jump.
+    const isOvertaken = old.continues(next) && (old.parting(next) ?? tip.tree.size) >= tip.tree.size;
     const survivors = this.aside.filter(([place, head]) => head.stream === stream && isIn(place, chain, next));
     if (survivors.length > 0) this.aside = this.aside.filter((it) => !survivors.includes(it));
-    return { survivors: survivors.map(([, head]) => head), rewind: this.renumber(stream, next) };
+    return { survivors: survivors.map(([, head]) => head), rewind: isOvertaken ? null : this.renumber(stream, next) };
+  }
+
+  /** Takes the numbering of a tail that has met a jump, unless it has been overtaken. */
+  followJump(stream: Hash, next: Numbering): void {
+    if (next.continues(this.numbering(stream))) this.renumber(stream, next);
   }
 
   private renumber(stream: Hash, next: Numbering): bigint | null {
     const old = this.numbering(stream);
-    if (next.base > 0n) this.numberings.set(stream, next);
+    if (!next.isPlain) this.numberings.set(stream, next);
     else this.numberings.delete(stream);
-    return broughtBack(old, next);
+    return next.broughtBack(old);
   }
 
   saved(): SavedLosses {
@@ -75,28 +113,18 @@ export class Losses {
   merge(chain: Chain | null, { numberings, aside }: SavedLosses): Rewinds {
     const saved = new Map(numberings.map(([stream, it]) => [stream, numberingOf(it)]));
     const rewinds: Rewinds = { ours: new Map(), theirs: new Map() };
-    const present = chain && positionIn(chain.current, 0n);
+    const present = chain && firstPosition(chain.current);
     for (const stream of new Set([...saved.keys(), ...this.numberings.keys()])) {
       const [ours, theirs] = [this.numbering(stream), saved.get(stream) ?? Numbering.PLAIN];
-      const isNews = ours.base !== present && (theirs.base === present || theirs.base > ours.base);
-      const position = isNews ? this.renumber(stream, theirs) : broughtBack(theirs, ours);
+      const isNews =
+        theirs.continues(ours) || (ours.base !== present && (theirs.base === present || theirs.base > ours.base));
+      const position = isNews ? this.renumber(stream, theirs) : ours.broughtBack(theirs);
       if (position !== null) rewinds[isNews ? "ours" : "theirs"].set(stream, position);
     }
     const ids = new Set(this.aside.map(([, { id }]) => id));
     this.aside = [...this.aside, ...aside.filter(([, { id }]) => !ids.has(id))].slice(-ASIDE_MAX);
     return rewinds;
   }
-}
-
-/**
- * The first commit that a cursor under `old` may have passed over. A new loss lies beyond every cursor, but a later copy,
- * or a branch that wins, can bring commits back. It is the lower of that index's two positions, so that the cursor lies
- * before a hole there, which is still to be told.
- */
-function broughtBack(old: Numbering, next: Numbering): bigint | null {
-  const index = old.parting(next);
-  if (index === null || next.position(index) - index > old.base) return null;
-  return smaller(old.position(index), next.position(index));
 }
 
 function isIn({ record, position }: Place, chain: Chain, numbering: Numbering): boolean {

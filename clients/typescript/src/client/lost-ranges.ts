@@ -1,6 +1,6 @@
 // What a session tells of declared losses, and what it delivers again after them.
 
-import { indexOf, type Range } from "../rules/positions.js";
+import { lossOf, type Range } from "../rules/positions.js";
 import type { Chain } from "../verify/chain.js";
 import type { Snapshot, StreamView } from "../verify/snapshot.js";
 import type { Hash } from "../wire/state.js";
@@ -24,7 +24,7 @@ export class LostRanges {
   get hasMetLoss(): boolean {
     const { delivered, cursors } = this;
     return (
-      [...delivered.values()].some((it) => it > indexOf(it)) || [...cursors.trails.values()].some((it) => it.loss > 0)
+      [...delivered.values()].some((it) => lossOf(it) > 0) || [...cursors.trails.values()].some((it) => it.loss > 0)
     );
   }
 

@@ -2,7 +2,6 @@
 
 import { isChannel } from "../rules/channels.js";
 import { LIMITS } from "../rules/limits.js";
-import { indexOf } from "../rules/positions.js";
 import { headersIn, verifyHeads, vouched } from "../verify/statement.js";
 import { encode } from "../wire/bcs.js";
 import { Statement } from "../wire/frames.js";
@@ -44,7 +43,10 @@ export class CirclesMissing extends Error {
 function missingCircles({ requester }: GroupParts, held: readonly Held[], present: Statement): Hash[] {
   const leaves = requester.record.all().filter((it) => meant(it)?.kind === "Leave");
   const isLeft = ({ stream, position }: Held) =>
-    leaves.some((it) => it.stream === stream && it.landings.some((at) => indexOf(at.position) >= position));
+    leaves.some(
+      (it) =>
+        it.stream === stream && it.landings.some((at) => requester.losses.indexOf(stream, at.position) >= position),
+    );
   const shown = new Set(present.heads.map(({ stream }) => stream));
   return [
     ...new Set(

@@ -6,6 +6,7 @@ import type { Commit } from "../verify/slots.js";
 import { type Infer, struct } from "../wire/bcs.js";
 import { Position } from "../wire/numbers.js";
 import type { TailMode } from "../wire/requests.js";
+import type { Jumps } from "../wire/state.js";
 
 /**
  * Only delivery moves a cursor, so it stays before what a light tail skips. `commits` is the first commit that was not
@@ -32,10 +33,14 @@ export function cursorAfter(
   start: Position,
   end: Position,
   commits: readonly Pick<Commit, "position">[],
+  jumps: Jumps,
 ): Cursor {
-  // A loss slot follows the last survivor, although their positions are far apart.
+  // A loss slot or a jump follows the commit before it, although their positions are far apart.
   const unbrokenFrom = (first: bigint) =>
-    commits.reduce((next, { position }) => (indexOf(position) === indexOf(next) ? position + 1n : next), first);
+    commits.reduce(
+      (next, { position }) => (indexOf(jumps, position) === indexOf(jumps, next) ? position + 1n : next),
+      first,
+    );
   switch (mode) {
     case "Full":
       return { commits: end, messages: larger(end, before.messages) };
@@ -80,7 +85,7 @@ export function rewound(progress: Progress, position: Position, commits = positi
   return progress && { ...progress, ...capped({ ...progress, commits: smaller(progress.commits, commits) }, position) };
 }
 
-/** `progress`, with each lost position moved on to its loss slot. */
+/** `progress`, with each position in a hole moved on to the commit after that. */
 export function renumbered(progress: Progress, numbering: Numbering): Progress {
   return (
     progress && {

@@ -7,7 +7,7 @@ import { randomHex } from "../rules/keys.js";
 import { LIMITS } from "../rules/limits.js";
 import type { Row } from "../rules/map.js";
 import type { MapValues, Placed } from "../rules/placed.js";
-import { type Numbering, positionIn } from "../rules/positions.js";
+import { firstPosition, type Numbering } from "../rules/positions.js";
 import { isForwards, mapBounds, newest, windowRange } from "../rules/window.js";
 import type { Chain } from "../verify/chain.js";
 import { secretOf } from "../verify/evidence.js";
@@ -437,7 +437,8 @@ export class GroupReader {
       if (head.id !== this.heads.get(stream)?.id) this.requester.ledger.receipts.add(head);
       await this.checkReceiptsIn(stream, head.position, head.position + 1n, signal);
       let numbering = this.requester.losses.numbering(stream);
-      if (numbering.base !== positionIn(value.chain.current, 0n))
+      // Other settings may have more jumps.
+      if (this.requester.losses.numbered.get(stream) !== value.answer.roots.settings)
         ({ numbering } = await this.read(stream, NO_SLOTS, signal));
       // Rows from before a loss have no place in a later numbering.
       if (value.breaks !== this.requester.breaks) continue;
@@ -575,7 +576,7 @@ export class GroupReader {
     const left = old.tenures.filter(({ copied, record }) => copied !== null && !next.has(record));
     const shared = left.find(({ loss }) => next.tenures.some((it) => it.loss === loss));
     const { cursors, left: gone } = this.cursors.saved();
-    if (shared) for (const [stream] of [...cursors, ...gone]) this.cursors.rewind(stream, positionIn(shared, 0n));
+    if (shared) for (const [stream] of [...cursors, ...gone]) this.cursors.rewind(stream, firstPosition(shared));
   }
 
   private snapshot(make: () => Operation, terms: Terms & Overlap): Promise<Won<Reply<Snapshot>>> {
@@ -652,8 +653,8 @@ export class GroupReader {
       throw error;
     }
     const hasRoom = operation.kind !== "Open" || this.hasRoomFor(statement.value.heads);
-    for (const { state, storedMember, page, numbering } of answer.streams) {
-      const { survivors, rewind } = this.requester.losses.follow(chain, state.head.stream, numbering);
+    for (const { state, storedMember, page } of answer.streams) {
+      const { survivors, rewind } = this.requester.losses.follow(chain, state);
       for (const head of survivors) receipts.add(head);
       if (rewind !== null) this.cursors.renumber(state.head.stream, rewind);
       // Its head waits for `admit`.

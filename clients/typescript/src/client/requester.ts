@@ -8,9 +8,15 @@ import { randomHex } from "../rules/keys.js";
 import { knownVerdicts } from "../rules/later.js";
 import { LIMITS } from "../rules/limits.js";
 import { firstAlone, Sealer } from "../rules/ordered.js";
-import { positionIn } from "../rules/positions.js";
 import type { Chain } from "../verify/chain.js";
-import { type Answer, isJoinedAlone, verifyHeads, verifyReceipts, verifyVerdict } from "../verify/statement.js";
+import {
+  type Answer,
+  isJoinedAlone,
+  offsetVerdicts,
+  verifyHeads,
+  verifyReceipts,
+  verifyVerdict,
+} from "../verify/statement.js";
 import { type Addressed, type Content, NO_ANNEX } from "../wire/entries.js";
 import { type Frame, type Refusal, refusalOf, toldNumber, toldTurn } from "../wire/frames.js";
 import type { HomeProof } from "../wire/keys.js";
@@ -218,7 +224,7 @@ export class Requester {
         extensions: [],
       };
       const isFirstAlone = (frame: Frame) =>
-        inOrder && frame.kind === "Verdicts" && knownVerdicts(frame.value).length === 1;
+        inOrder && frame.kind === "Verdicts" && offsetVerdicts(frame.value).verdicts.length === 1;
       return {
         request: { kind: "Submit", value: inOrder && this.directory.isRelay(via) ? this.seal(submit) : submit },
         verify: (chain, frame) => verifyReceipts(chain, isFirstAlone(frame) ? firstAlone(submit) : submit, frame),
@@ -231,10 +237,11 @@ export class Requester {
       const own = all[at];
       if (own?.entry.author !== this.userKey) continue;
       if (verdict.kind === "Refused") noteRefusal(this.record, own, refusalOf(verdict.value));
-      const tenure = verdict.kind === "Committed" && chain.tenures[verdict.value.tenure];
-      if (!tenure) continue;
+      if (verdict.kind !== "Committed") continue;
+      const [tenure, receipt] = [chain.tenures[verdict.value.tenure], answer.results[at]];
+      if (!tenure || typeof receipt !== "object") continue;
       const place = {
-        position: positionIn(tenure, verdict.value.position),
+        position: receipt.position,
         time: verdict.value.time,
         stream: own.stream,
       };

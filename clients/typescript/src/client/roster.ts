@@ -24,7 +24,7 @@ export async function rosterOf(group: Group, reader: GroupReader, stream: Hash):
   for await (const { rows } of reader.list(stream, "Roster", never())) for (const row of rows) members.set(...row);
   const { state, numbering } = await group.read(stream, newest(0));
   // Rows from before a loss may be of commits that no replay has.
-  if (numbering.parting(first.numbering) !== null) return rosterOf(group, reader, stream);
+  if (!numbering.continues(first.numbering)) return rosterOf(group, reader, stream);
   const [start, end] = [first.state.tip.tree.size, state.tip.tree.size];
   for await (const page of group.pages(stream, numbering.position(start), numbering.position(end)))
     commits.push(...page);

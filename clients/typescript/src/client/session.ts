@@ -4,7 +4,6 @@ import type { Kind } from "../routing/step.js";
 import { isChannel } from "../rules/channels.js";
 import { shutOutBy } from "../rules/entry.js";
 import { LIMITS } from "../rules/limits.js";
-import { indexOf, positionIn } from "../rules/positions.js";
 import { isForwards, NO_END, newest, newestMessages, skips, windowRange } from "../rules/window.js";
 import type { Chain } from "../verify/chain.js";
 import { admitterOf, type Commit, headOfCommit, lastAfterCounted } from "../verify/slots.js";
@@ -237,7 +236,7 @@ export class Follower {
         if (!(error instanceof Refused) || isFinal(error)) throw error;
       });
       // The user has been removed since, or there has been a loss. The tail will show that.
-      if (earlier?.page.at(-1)?.index !== indexOf(end) - 1n) return page;
+      if (earlier?.page.at(-1)?.index !== view.numbering.index(end) - 1n) return page;
       page = trimmed(this.screen, [...earlier.page, ...page]);
     }
   }
@@ -272,7 +271,10 @@ export class Follower {
     const share = Math.floor(GAP_SLOTS.together / this.cursors.count);
     const slots = Math.min(Math.max(share, GAP_SLOTS.least), GAP_SLOTS.most);
     // A cursor that is lost asks for the wrong page, and the gap is then read from the loss slot.
-    const gap = { start: indexOf(this.nextOf(cursor)), count: this.mode === "Heads" ? 0 : slots };
+    const gap = {
+      start: this.parts.requester.losses.indexOf(stream, this.nextOf(cursor)),
+      count: this.mode === "Heads" ? 0 : slots,
+    };
     return this.mode === "Messages" ? { kind: "MessagesFrom", ...gap, end: NO_END } : { kind: "From", ...gap };
   }
 
@@ -494,7 +496,7 @@ export class Follower {
     const isOwn = (commit: Commit) => admitterOf(commit, user) || (commit.entry && shutOutBy(commit.entry) === user);
     const commits = brought.filter((commit) => this.mode === "Full" || !commit.isSkippable || isOwn(commit));
     const before = this.cursors.get(stream) ?? cursorAt(start);
-    const after = cursorAfter(before, mode, start, position + 1n, commits);
+    const after = cursorAfter(before, mode, start, position + 1n, commits, state.numbering.jumps);
     this.cursors.move(stream, after);
     this.lost.delivered.set(stream, after.messages);
     if (this.parts.erasures.noteCommits(this.breaks, commits)) this.parts.erasures.repeat()?.catch(() => {});
@@ -573,11 +575,9 @@ export class Follower {
       const { stream } = state.head;
       requester.ledger.record(chain, statement, commits);
       requester.ledger.hindsight.check(chain, commits);
-      const from = (this.followed.get(stream) ?? state).head;
-      const [start, position] = [
-        positionIn(chain.current, from.position + 1n),
-        positionIn(chain.current, state.head.position),
-      ];
+      const [{ head: from, numbering: old }, { numbering }] = [this.followed.get(stream) ?? state, state];
+      if (numbering !== old) requester.losses.followJump(stream, numbering);
+      const [start, position] = [numbering.position(from.position + 1n), numbering.position(state.head.position)];
       this.followed.set(stream, state);
       reader.hold({ ...state.head, tenure: statement.value.tenure, statement }, from, commits);
       const removal = commits.find(({ entry }) => entry && shutOutBy(entry) === user.key.public);

@@ -1,6 +1,6 @@
 // Where a session starts a stream. `docs/spec/protocol.md` has the rule, and `vectors/starts.json` holds both clients to it.
 
-import { indexOf } from "../rules/positions.js";
+import { withinLoss } from "../rules/positions.js";
 import type { Position } from "../wire/numbers.js";
 import { type Cursor, capped, cursorAt, type Progress, raised, smaller } from "./progress.js";
 
@@ -28,7 +28,7 @@ export function startOf(
 ): Start {
   if (progress && !progress.isLeft) {
     // A cursor at 0 has delivered nothing that a hole could follow.
-    const isHole = indexOf(progress.commits) > 0n && progress.commits < floor;
+    const isHole = withinLoss(progress.commits) > 0n && progress.commits < floor;
     return { kind: isHole ? "Returned" : "Continued", cursor: capped(raised(progress, floor), end) };
   }
   if (progress)

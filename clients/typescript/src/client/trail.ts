@@ -1,7 +1,7 @@
 // What a reader remembers of the way that a cursor has come, so that it can follow a loss which changes the user's
 // membership. `docs/spec/protocol.md` has the rules, and `vectors/trails.json` holds both clients to them.
 
-import { lossOf, type Numbering, positionIn, type Range } from "../rules/positions.js";
+import { firstPosition, lossOf, type Numbering, type Range } from "../rules/positions.js";
 import type { Chain } from "../verify/chain.js";
 import { type Infer, list, pair, struct, u32, u64 } from "../wire/bcs.js";
 import type { Position } from "../wire/numbers.js";
@@ -33,7 +33,7 @@ export type SavedTrail = Infer<typeof SavedTrail>;
 type Dated = readonly [bigint, number];
 type Rise = readonly [bigint, Cursor];
 
-const firstOf = (loss: number) => positionIn({ loss }, 0n);
+const firstOf = (loss: number) => firstPosition({ loss });
 
 /** That of one stream. */
 export class Trail implements SavedTrail {

@@ -4,7 +4,6 @@ import { Outdated } from "../lie.js";
 import { NO_TURN, saltNotBefore, saltTiedTo, takesTurn, tightensHistory } from "../rules/entry.js";
 import { contentFits, LIMITS } from "../rules/limits.js";
 import type { InviteLink } from "../rules/link.js";
-import { indexOf } from "../rules/positions.js";
 import { newest } from "../rules/window.js";
 import type { Receipt } from "../verify/statement.js";
 import { decode, encode } from "../wire/bcs.js";
@@ -116,7 +115,8 @@ export class Writer {
     try {
       return await this.writeSigned(this.signOwn(stream, whole), place);
     } catch (error) {
-      if (!(error instanceof Refused && error.refusal === "NoSuchTarget" && requester.chain?.current.loss)) throw error;
+      // The fold takes no range that reaches into a hole, and a guard counts one that does as long.
+      if (!(error instanceof Refused && ["NoSuchTarget", "Guarded"].includes(error.refusal))) throw error;
       await reader.read(stream, newest(0), never());
       const rest = { ...whole, ranges: await survivors(this.parts, stream, whole.ranges) };
       if (isSameContent(rest, whole)) throw error;
@@ -214,8 +214,7 @@ export class Writer {
       throw sent.length > 0 && isUnsigned && error instanceof Error ? new OutcomeUnknown(sent, error) : error;
     });
     for (const result of results)
-      if (typeof result !== "string")
-        this.parts.spotChecks?.noteReceipt({ ...result, position: indexOf(result.position) });
+      if (typeof result !== "string") this.parts.spotChecks?.noteReceipt({ ...result, position: result.index });
     return results;
   }
 

@@ -24,7 +24,9 @@ export function markedAsChannel(id: Hash, history: Policy): Hash {
 export function belongsInChannel(content: Content): boolean {
   if (content.kind === "Expire") return content.retention_s > 0;
   if (content.kind !== "Set")
-    return ["Message", "Retract", "Purge", "Seal", "Loss", "Missing", "Upgrade", "Later"].includes(content.kind);
+    return ["Message", "Retract", "Purge", "Seal", "Loss", "Jump", "Missing", "Upgrade", "Later"].includes(
+      content.kind,
+    );
   const set = content.value;
   if (set.kind === "Rule") return set.value.kind === "ReadOnly" || set.value.kind === "SlowS";
   return set.kind !== "Name" && set.kind !== "History";

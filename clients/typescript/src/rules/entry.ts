@@ -7,7 +7,7 @@ import { hash } from "./hashes.js";
 import { randomHex, type SecretKey } from "./keys.js";
 import { laterInEntry } from "./later.js";
 import { contentFits, LIMITS } from "./limits.js";
-import { indexOf, type Range } from "./positions.js";
+import type { Range } from "./positions.js";
 import { coversFit, newCovers, strippedEntry } from "./text.js";
 
 /** What the author signs. A circle is named after its `Create`, which therefore cannot name it. */
@@ -101,6 +101,7 @@ export function isByAuthority({ kind }: Content): boolean {
     "Close",
     "Home",
     "Loss",
+    "Jump",
     "Certify",
     "CertifyAtHome",
     "Rehome",
@@ -138,7 +139,7 @@ function isInFormat(entry: Entry): boolean {
   const { kind } = content;
   if (version < FORMAT_4 && laterInEntry(entry).length > 0) return false;
   if (annex.pass !== null && (version < FORMAT_4 || kind !== "Join")) return false;
-  if (["Channel", "BeginChannel", "Timeout", "KeepInvite"].includes(kind)) return version >= FORMAT_4;
+  if (["Channel", "BeginChannel", "Timeout", "KeepInvite", "Jump"].includes(kind)) return version >= FORMAT_4;
   if (annex.turn === null && version >= FORMAT_3 && takesTurn(content)) return false;
   if (
     version < FORMAT_3 &&
@@ -167,7 +168,7 @@ function signerFits({ version, content, annex: { signer } }: Entry): boolean {
   return signer.kind === "Certified" ? signer.value.number > 0 : content.kind === "Create" || content.kind === "Join";
 }
 
-function isOrderly(ranges: readonly Range<bigint>[]): boolean {
+export function isOrderly(ranges: readonly Range<bigint>[]): boolean {
   return ranges.length > 0 && ranges.every(({ start, end }, at) => start < end && start >= (ranges[at - 1]?.end ?? 0n));
 }
 
@@ -182,10 +183,7 @@ export function isWellFormed(group: Hash, entry: Entry, at: { stream: Hash; posi
   if (content.kind === "BeginChannel") return at.position === 0n && channelPolicy(at.stream) === content.value;
   if (content.kind === "Channel") return at.stream === group;
   if (isChannel(at.stream) && !belongsInChannel(content)) return false;
-  if (content.kind === "Purge" || content.kind === "Missing") {
-    const indexes = content.ranges.map(({ start, end }) => ({ start: indexOf(start), end: indexOf(end) }));
-    return isOrderly(content.ranges) && isOrderly(indexes);
-  }
+  if (content.kind === "Purge" || content.kind === "Missing") return isOrderly(content.ranges);
   if (content.kind === "Create") {
     return at.position === 0n && (at.stream === group || at.stream === circleOf(group, entry));
   }

@@ -5,7 +5,6 @@ import type { Refusal } from "../wire/frames.js";
 import { FORMAT_3, type Role, type Rules } from "../wire/state.js";
 import { removedBy } from "./entry.js";
 import { LIMITS } from "./limits.js";
-import { indexOf } from "./positions.js";
 
 const FIELDS = {
   ReadOnly: "read_only",
@@ -42,9 +41,7 @@ function adds(content: Content): boolean {
 /** Whether a guarded stream keeps it to the owner. */
 export function erasesMuch(content: Content): boolean {
   if (content.kind !== "Purge") return content.kind === "Set" && content.value.kind === "RetentionS";
-  return (
-    content.ranges.reduce((sum, { start, end }) => sum + indexOf(end) - indexOf(start), 0n) > LIMITS.purgePositions
-  );
+  return content.ranges.reduce((sum, { start, end }) => sum + end - start, 0n) > LIMITS.purgePositions;
 }
 
 /** Whether any stream keeps it to the owner. */

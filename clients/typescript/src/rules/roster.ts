@@ -5,6 +5,7 @@ import type { Certificate } from "../wire/keys.js";
 import { FORMAT_1, type Hash, type Key, type Keys, Member, type Settings, ZERO } from "../wire/state.js";
 import { removedBy } from "./entry.js";
 import { hash } from "./hashes.js";
+import { indexOf } from "./positions.js";
 import { settingsAfter } from "./settings.js";
 import { singles, strippedRow } from "./text.js";
 
@@ -96,7 +97,9 @@ export function replayAll(members: Map<Key, Member>, before: Settings, commits: 
     settings = settingsAfter(settings, entry, index);
     replay(members, settings, entry, index, header.time);
   }
-  const purged = new Set(commits.flatMap(({ entry }) => (entry ? singles(entry.content) : [])));
+  const purged = new Set(
+    commits.flatMap(({ entry }) => (entry ? singles(entry.content) : [])).map((it) => indexOf(settings.jumps, it)),
+  );
   for (const [user, row] of members)
     if (row.naming && purged.has(row.naming.position))
       members.set(user, { ...row, profile: { ...row.profile, name: "" }, naming: null });

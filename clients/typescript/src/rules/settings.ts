@@ -6,7 +6,8 @@ import { withinLimits } from "../wire/extensions.js";
 import { FORMAT_3, type Settings } from "../wire/state.js";
 import { keysFit, LIMITS } from "./limits.js";
 import { rulesAfter } from "./moderation.js";
-import { singlesOut } from "./text.js";
+import { indexOf } from "./positions.js";
+import { singles } from "./text.js";
 
 export function settingsAfter(before: Settings, entry: Entry, position: bigint): Settings {
   const [{ content, annex }, rules] = [entry, rulesAfter(before.rules, entry)];
@@ -15,8 +16,9 @@ export function settingsAfter(before: Settings, entry: Entry, position: bigint):
   let settings = rules === before.rules ? before : { ...before, rules };
   if (content.kind === "Create" || set === "Name") settings = { ...settings, namings: [naming, ofTopic] };
   if (set === "Topic") settings = { ...settings, namings: [ofName, naming] };
-  if (ofName && singlesOut(content, ofName.position)) settings = { ...settings, name: "", namings: [null, ofTopic] };
-  if (ofTopic && singlesOut(content, ofTopic.position))
+  const purged = singles(content).map((it) => indexOf(before.jumps, it));
+  if (ofName && purged.includes(ofName.position)) settings = { ...settings, name: "", namings: [null, ofTopic] };
+  if (ofTopic && purged.includes(ofTopic.position))
     settings = { ...settings, topic: "", namings: [settings.namings[0], null] };
   switch (content.kind) {
     case "Create":
@@ -34,6 +36,8 @@ export function settingsAfter(before: Settings, entry: Entry, position: bigint):
       check(losses.length <= LIMITS.records, "Settings");
       return { ...settings, format: Math.max(settings.format, FORMAT_3), seal: null, losses };
     }
+    case "Jump":
+      return { ...settings, jumps: [...settings.jumps, { index: position, position: content.position }] };
     case "Close":
       return { ...settings, closed: content.value };
     default:

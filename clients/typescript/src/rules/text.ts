@@ -5,7 +5,6 @@ import type { Content, Entry } from "../wire/entries.js";
 import { type Channel, type Cover, FORMAT_3, type Member, type Naming, type Settings } from "../wire/state.js";
 import { hash } from "./hashes.js";
 import { randomHex } from "./keys.js";
-import { indexOf } from "./positions.js";
 
 type Unsigned = Omit<Entry, "signature">;
 
@@ -100,13 +99,9 @@ export function isWhole(...namings: readonly (Naming | null)[]): boolean {
   return !namings.some((naming) => isHash(naming?.cover));
 }
 
-/** The indexes that `purge` names each by itself. A name that is in use goes only so. */
+/** The positions that `purge` names each by itself. A name that is in use goes only so. */
 export function singles(purge: Content): bigint[] {
-  if (purge.kind === "Retract") return [indexOf(purge.position)];
+  if (purge.kind === "Retract") return [purge.position];
   const ranges = purge.kind === "Purge" || purge.kind === "Missing" ? purge.ranges : [];
-  return ranges.filter(({ start, end }) => end === start + 1n).map(({ start }) => indexOf(start));
-}
-
-export function singlesOut(purge: Content, index: bigint): boolean {
-  return singles(purge).includes(index);
+  return ranges.filter(({ start, end }) => end === start + 1n).map(({ start }) => start);
 }

@@ -45,7 +45,7 @@ export function verifyEvidence(encoded: Uint8Array): Finding {
     check(head && one && one.loss === other?.loss, "NoConflict");
     return verified({
       stream: head.stream,
-      position: positionIn(one, head.position),
+      position: positionIn([], one, head.position),
       tenures: [first.value.tenure, second.value.tenure] as const,
     });
   }
@@ -61,7 +61,7 @@ export function verifyEvidence(encoded: Uint8Array): Finding {
   );
   const head = vouched(statement).find((beyond) => beyond.stream === stream && beyond.position > seal.position);
   check(head, "NoConflict");
-  const position = positionIn(chain.tenures[tenure] ?? chain.current, head.position);
+  const position = positionIn([], chain.tenures[tenure] ?? chain.current, head.position);
   return verified({ stream, position, tenures: [tenure, tenure] as const });
 }
 

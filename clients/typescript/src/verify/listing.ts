@@ -17,7 +17,12 @@ import { type Verified, verified } from "./verified.js";
 
 /** Every row in a range of paths. `next` is where the next range starts, or null after the last. */
 export type Listing<Name extends MapName> = Verified<
-  Answer & { readonly head: Head; readonly rows: readonly Row<MapValues[Name]>[]; readonly next: Hash | null }
+  Answer & {
+    readonly head: Head;
+    readonly roots: Roots;
+    readonly rows: readonly Row<MapValues[Name]>[];
+    readonly next: Hash | null;
+  }
 >;
 
 export function verifyListing<Name extends MapName>(chain: Chain, ask: Ask, map: Name, frame: Frame): Listing<Name> {
@@ -35,7 +40,7 @@ export function verifyListing<Name extends MapName>(chain: Chain, ask: Ask, map:
   check(rows && (map !== "Channels" || rows.every(([id]) => isChannel(id))), "Rows");
   for (const [, row] of rows) if (typeof row === "object" && "extensions" in row) checkUnderstood(row.extensions);
   check(rows.length > 0 || through === LAST_PATH, "Range");
-  return verified({ statement, head, rows: rows as Row<MapValues[Name]>[], next: pathAfter(through) });
+  return verified({ statement, head, roots, rows: rows as Row<MapValues[Name]>[], next: pathAfter(through) });
 }
 
 function rowsOf(proof: Extract<Frame, { kind: "Listing" }>["rows"], roots: Roots, range: { first: Hash; last: Hash }) {

@@ -10,8 +10,8 @@ import type { Chain } from "./chain.js";
 import { Linker } from "./slots.js";
 
 /** What an unverified part of a snapshot says of its stream's past: by its proof of descent, and by its page. */
-export function pastsShownIn(chain: Chain, stream: Hash, { head, known, page }: StreamSnapshot): Past[] {
-  const paged = page && pastOfPage(chain, stream, page);
+export function pastsShownIn(chain: Chain, stream: Hash, { head, known, page, settings }: StreamSnapshot): Past[] {
+  const paged = page && pastOfPage(new Linker(chain, settings.jumps), stream, page);
   const top = head ?? paged;
   if (!top) return [];
   const descent = known && {
@@ -24,9 +24,9 @@ export function pastsShownIn(chain: Chain, stream: Hash, { head, known, page }: 
 }
 
 /** Of the slots after its last skip, as if they ended with the head. */
-function pastOfPage(chain: Chain, stream: Hash, page: Page): Past | null {
+function pastOfPage(linker: Linker, stream: Hash, page: Page): Past | null {
   try {
-    const { commits, lastRun } = new Linker(chain).walk(stream, page);
+    const { commits, lastRun } = linker.walk(stream, page);
     const [start, header] = [lastRun.tree.size, commits.at(-1)?.header];
     const ids = commits.filter(({ index }) => index >= start).map(({ id }) => id);
     const peaksOf = (tree: Tree) => tree.peaks.map(({ hash }) => hash);

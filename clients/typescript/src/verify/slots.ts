@@ -3,12 +3,12 @@
 import { check, Outdated } from "../lie.js";
 import { authorClaims } from "../rules/certificates.js";
 import { countLessPurges, countOfAll, countsAfter } from "../rules/counts.js";
-import { entryDigest, isByAuthority, isWellFormed } from "../rules/entry.js";
+import { entryDigest, isByAuthority, isOrderly, isWellFormed } from "../rules/entry.js";
 import { hash } from "../rules/hashes.js";
 import { allHold, type Claim } from "../rules/keys.js";
 import { laterInEntry } from "../rules/later.js";
 import { LIMITS } from "../rules/limits.js";
-import { indexOf, positionIn } from "../rules/positions.js";
+import { admitsJump, indexOf, type Numbering, positionIn } from "../rules/positions.js";
 import { append, openTip, type Tip, tipPast } from "../rules/tip.js";
 import { decode, Reader } from "../wire/bcs.js";
 import { type Entry, type Head, type Header, Slot } from "../wire/entries.js";
@@ -16,7 +16,15 @@ import { isCritical } from "../wire/extensions.js";
 import { type Page, Skip, type Span } from "../wire/frames.js";
 import type { Index, Position } from "../wire/numbers.js";
 import type { TailMode } from "../wire/requests.js";
-import { FORMAT_1, FORMAT_VERSION, type Hash, type Key, type Member, type Settings } from "../wire/state.js";
+import {
+  FORMAT_1,
+  FORMAT_VERSION,
+  type Hash,
+  type Jumps,
+  type Key,
+  type Member,
+  type Settings,
+} from "../wire/state.js";
 import type { Chain } from "./chain.js";
 import { type Verified, verified } from "./verified.js";
 import { checkWarrants } from "./warrants.js";
@@ -26,7 +34,7 @@ export type Linked = {
   readonly stream: Hash;
   /** No other commit of its stream ever has it. */
   readonly position: Position;
-  /** How many commits are before it. Headers, heads and state count so. It is `position` until a loss. */
+  /** How many commits are before it. Headers, heads and state count so. It is `position` until a loss or a jump. */
   readonly index: Index;
   readonly id: Hash;
   readonly header: Header;
@@ -68,9 +76,9 @@ export function checkExpiry({ entry }: Linked, settings: Settings): void {
 }
 
 /** Refuses a list of missing texts that does not follow a loss of `settings`, which are no earlier. */
-export function checkMissing({ entry, index }: Linked, { losses }: Settings): void {
+export function checkMissing({ entry, index }: Linked, { losses, jumps }: Settings): void {
   if (entry?.content.kind !== "Missing") return;
-  const lost = losses.find((lost) => indexOf(lost) + 1n === index);
+  const lost = losses.find((lost) => indexOf(jumps, lost) + 1n === index);
   check(lost !== undefined && entry.content.ranges.every(({ end }) => end <= lost), "Entry");
 }
 
@@ -86,7 +94,11 @@ export class Linker {
   /** A slot must be understood, and is not. From there on only the hashes are checked. */
   isBeyond = false;
 
-  constructor(private readonly chain: Chain) {}
+  constructor(
+    private readonly chain: Chain,
+    /** Those of the stream that is linked next, at least up to there. Linking adds any more. */
+    public jumps: Jumps = [],
+  ) {}
 
   /** For when the slots have led to a signed head. */
   checkUnderstood(): void {
@@ -127,9 +139,11 @@ export class Linker {
       const [{ stream, position: index }, id, settingsRoot] = [header, tip.previous, tip.roots.settings];
       const changesRoster = slot.kind !== "Withheld" && slot.changes.some(({ kind }) => kind === "Roster");
       const isSkippable = header.class !== "Message" && header.class !== "Purge" && !changesSettings(slot);
+      if (!this.isBeyond) this.takeJump(tenure, index, slot);
+      const position = positionIn(this.jumps, tenure, index);
       const linked = {
         stream,
-        position: positionIn(tenure, index),
+        position,
         index,
         id,
         header,
@@ -137,21 +151,33 @@ export class Linker {
         isSkippable,
         changesRoster,
       };
-      if (slot.kind === "Withheld") return { ...linked, entry: null, purge: positionIn(tenure, 0n) + slot.purge };
+      if (slot.kind === "Withheld") return { ...linked, entry: null, purge: position - index + slot.purge };
       const { content } = slot.entry;
       if (content.kind === "Loss") {
         const follows = tenure.copied !== null && tenure.number > reached.number;
-        check(follows && content.first_lost === positionIn(reached, index), "Tenure");
+        check(follows && content.first_lost === positionIn(this.jumps, reached, index), "Tenure");
       }
       this.isBeyond ||= laterInEntry(slot.entry).some(isCritical);
       if (!this.isBeyond) this.checkEntry(slot.entry, header);
       this.signed.push({ entry: slot.entry, digest: appended.digest });
       return Object.assign(linked, {
         entry: slot.entry,
-        purge: slot.kind === "Full" ? null : positionIn(tenure, 0n) + slot.purge,
+        purge: slot.kind === "Full" ? null : position - index + slot.purge,
       });
     });
     return { tip, commits };
+  }
+
+  /** Holds the slot at `index` to what the jumps say of it, or adds it to them if it is a later jump. */
+  private takeJump(tenure: { readonly loss: number }, index: Index, slot: Slot): void {
+    const content = slot.kind === "Withheld" ? null : slot.entry.content;
+    const position = content?.kind === "Jump" ? content.position : undefined;
+    if (position !== undefined && index > (this.jumps.at(-1)?.index ?? -1n)) {
+      check(admitsJump(this.jumps, tenure, index, position), "Entry");
+      this.jumps = [...this.jumps, { index, position }];
+    }
+    const last = this.jumps.findLast((it) => it.index <= index);
+    check((last?.index === index ? last.position : undefined) === position, "Settings");
   }
 
   private checkEntry(entry: Entry, header: Header): void {
@@ -159,6 +185,13 @@ export class Linker {
     const { group, tenures } = this.chain;
     check(entry.version >= FORMAT_1 && entry.version <= FORMAT_VERSION, "Malformed");
     check(isWellFormed(group, entry, header), "Entry");
+    if (content.kind === "Purge" || content.kind === "Missing") {
+      const indexes = content.ranges.map(({ start, end }) => ({
+        start: indexOf(this.jumps, start),
+        end: indexOf(this.jumps, end),
+      }));
+      check(isOrderly(indexes), "Entry");
+    }
     if (content.kind === "Loss" && content.owner)
       check(header.stream === group && content.owner.user === tenures[header.tenure]?.owner, "Entry");
     check(!isByAuthority(content) || entry.author === tenures[header.tenure]?.key, "Author");
@@ -239,12 +272,22 @@ export class Linker {
   }
 }
 
+/** The index of the `purge` of a commit that has only been linked. */
+export function purgeIndex({ position, index }: Linked, purge: bigint): bigint {
+  return purge - (position - index);
+}
+
+/** Gives such a commit its purge's position, since a loss or a jump may lie between them. */
+export function withPurge(commit: Linked, numbering: Numbering): Linked {
+  return commit.purge === null ? commit : { ...commit, purge: numbering.position(purgeIndex(commit, commit.purge)) };
+}
+
 /** Each withheld slot needs its purge, among `commits` or `purges`. */
 export function checkWithheld(commits: readonly Linked[], purges: readonly Linked[] = []): void {
   const byIndex = new Map([...commits, ...purges].map((commit) => [commit.index, commit]));
   for (const commit of commits) {
     if (commit.purge === null) continue;
-    const purge = byIndex.get(commit.purge - (commit.position - commit.index));
+    const purge = byIndex.get(purgeIndex(commit, commit.purge));
     check(purge && covers(purge, commit), "Withheld");
   }
 }

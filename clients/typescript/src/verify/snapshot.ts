@@ -6,7 +6,7 @@ import { checkUnderstood, knownVerdicts } from "../rules/later.js";
 import { LIMITS } from "../rules/limits.js";
 import { provenRows, type Row } from "../rules/map.js";
 import { type Placed, placedMember } from "../rules/placed.js";
-import { indexOf, Numbering, positionIn } from "../rules/positions.js";
+import { firstPosition, Numbering } from "../rules/positions.js";
 import { isWhole, settingsHash, strippedRow } from "../rules/text.js";
 import { headNamedBy, headOf, isIncluded, nextTenure, sameHead, type Tip, tipAfter } from "../rules/tip.js";
 import { Tree } from "../rules/tree.js";
@@ -25,7 +25,7 @@ import { type Hash, type Key, Member, type Settings } from "../wire/state.js";
 import type { Chain } from "./chain.js";
 import { type Basis, hasOnlyAskedChannels, rowInChannel } from "./channels.js";
 import { Hindsight } from "./hindsight.js";
-import { admitterOf, type Commit, type Linked, Linker } from "./slots.js";
+import { admitterOf, type Commit, type Linked, Linker, purgeIndex, withPurge } from "./slots.js";
 import { type Answer, verifyAnswers } from "./statement.js";
 import { type Verified, verified } from "./verified.js";
 
@@ -33,6 +33,8 @@ import { type Verified, verified } from "./verified.js";
 export type StreamState = Verified<{
   readonly head: Head;
   readonly settings: Settings;
+  /** The position of each index up to the head. */
+  readonly numbering: Numbering;
   readonly members: bigint;
   /**
    * Rises with each commit but a message, a purge or an admission. While it stays the same, only a purge has changed a
@@ -77,10 +79,10 @@ export type Snapshot = Verified<
   }
 >;
 
-export function streamState(tip: Tip, settings: Settings): StreamState {
+export function streamState(tip: Tip, settings: Settings, numbering: Numbering): StreamState {
   const { members } = tip.roots;
   const edits = tip.tree.size - countOfAll(tip.messages) - members;
-  return verified({ head: headOf(tip), settings, members, edits: edits < 0n ? 0n : edits, tip });
+  return verified({ head: headOf(tip), settings, numbering, members, edits: edits < 0n ? 0n : edits, tip });
 }
 
 /** What an operation wants, if it is a read of one stream. */
@@ -130,10 +132,11 @@ export async function verifySnapshot(
   let weight = 0;
   let basis: Basis | undefined;
   const checkState = (claimed: StreamSnapshot, head: Head | undefined, passesPurges: boolean) => {
+    linker.jumps = claimed.settings.jumps;
     const { tip, commits } = checkHead(chain, linker, claimed, head, passesPurges);
     check(settingsHash(claimed.settings) === tip.roots.settings && isWhole(...claimed.settings.namings), "Settings");
     checkUnderstood(claimed.settings.extensions);
-    const numbering = new Numbering(claimed.settings.losses, positionIn(chain.current, 0n));
+    const numbering = new Numbering(claimed.settings.losses, firstPosition(chain.current), claimed.settings.jumps);
     check(numbering.fits(tip.tree.size), "Settings");
     const lender = isChannel(tip.stream) ? basis : undefined;
     const member = lender ? rowInChannel(lender, tip, claimed) : checkMembership(ask.user, tip, claimed);
@@ -183,7 +186,7 @@ export async function verifySnapshot(
   const pass = await linker.finish();
   const streams = checked.map(({ tip, settings, member, rows, numbering, seal, page, admission }) =>
     verified({
-      state: streamState(tip, settings),
+      state: streamState(tip, settings, numbering),
       member: placedMember(member, numbering),
       storedMember: member,
       rows: rows.map(([user, row]) => [user, placedMember(row, numbering)] as const),
@@ -210,8 +213,8 @@ export function setAside(snapshot: Snapshot, isDisputed: (view: StreamView) => b
 /** Covers where each page starts and ends, and what it withholds. Null if there is no page. */
 function hashOfPages(pages: readonly (readonly Linked[])[]): Hash | null {
   const outlines = pages.map((page) => {
-    const withheld = page.flatMap(({ purge }, index): [bigint, bigint][] =>
-      purge === null ? [] : [[BigInt(index), indexOf(purge)]],
+    const withheld = page.flatMap((it, at): [bigint, bigint][] =>
+      it.purge === null ? [] : [[BigInt(at), purgeIndex(it, it.purge)]],
     );
     const skipped = page.flatMap(({ index }, at): [bigint, bigint][] => {
       const next = page[at + 1]?.index ?? index;
@@ -220,11 +223,6 @@ function hashOfPages(pages: readonly (readonly Linked[])[]): Hash | null {
     return page[0] ? { start: page[0].index, count: BigInt(page.length), withheld, skipped } : null;
   });
   return outlines.some(Boolean) ? hash.pages(outlines) : null;
-}
-
-/** A loss may lie between a page and its purges. */
-function withPurge(commit: Linked, numbering: Numbering): Linked {
-  return commit.purge === null ? commit : { ...commit, purge: numbering.position(indexOf(commit.purge)) };
 }
 
 function weightOf({ span, skips, purges }: Page): number {
@@ -275,7 +273,7 @@ function checkAgainstState(chain: Chain, commit: Linked, user: Key, member: Memb
     check((content?.kind === "Create" ? content.history : set) === "Full", "Membership");
   }
   // The last tenure begins just after the seal, or with the loss slot.
-  const isSinceLoss = commit.position >= positionIn(chain.current, 0n);
+  const isSinceLoss = commit.position >= firstPosition(chain.current);
   const [isPast, isReached] = seal === null ? [isSinceLoss, isSinceLoss] : [index > seal, index >= seal];
   check(isPast === header.tenure >= tenure && isReached === nextTenure(header) >= tenure, "Seal");
 }

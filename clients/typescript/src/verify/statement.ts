@@ -4,10 +4,11 @@ import { hash } from "../rules/hashes.js";
 import { signedBy } from "../rules/keys.js";
 import { checkUnderstood, knownVerdicts, laterInStatement } from "../rules/later.js";
 import type { WithPositions } from "../rules/placed.js";
-import { positionIn } from "../rules/positions.js";
+import { firstPosition, withinLoss } from "../rules/positions.js";
 import { headNamedBy } from "../rules/tip.js";
 import type { Head, Header } from "../wire/entries.js";
 import { type Frame, type Overload, type Refusal, refusalOf, type Statement, type Verdict } from "../wire/frames.js";
+import type { Index } from "../wire/numbers.js";
 import type { Ask, Operation, Submit } from "../wire/requests.js";
 import { type Hash, type Signed, ZERO } from "../wire/state.js";
 import type { Chain } from "./chain.js";
@@ -21,7 +22,7 @@ export interface Answer {
 }
 
 /** The authority's signed word that an entry is saved, and where. Its `position` is the commit's, and no index. */
-export type Receipt = Verified<WithPositions<Head>>;
+export type Receipt = Verified<WithPositions<Head> & { readonly index: Index }>;
 
 export function verifySigned(chain: Chain, statement: Signed<Statement>, digest = hash.statement): VerifiedStatement {
   const tenure = chain.tenures[statement.value.tenure];
@@ -69,6 +70,17 @@ export function isJoinedAlone(chain: Chain, ask: Ask, frame: Frame): boolean {
   return true;
 }
 
+/** A statement's verdicts on a request's entries, and for each, what jumps add to the position of its commit. */
+export function offsetVerdicts(statement: Signed<Statement>): {
+  verdicts: readonly Verdict[];
+  offsets: readonly bigint[];
+} {
+  const verdicts = knownVerdicts(statement);
+  const last = verdicts.at(-1);
+  if (last?.kind === "Offsets") return { verdicts: verdicts.slice(0, -1), offsets: last.value };
+  return { verdicts, offsets: verdicts.map(() => 0n) };
+}
+
 export function verifyReceipts(
   chain: Chain,
   submit: Submit,
@@ -76,8 +88,8 @@ export function verifyReceipts(
 ): Verified<Answer & { results: (Receipt | Refusal)[] }> {
   check(frame.kind === "Verdicts", "Shape");
   const statement = verifyAnswers(chain, hash.submit(submit), frame.value);
-  const verdicts = knownVerdicts(statement);
-  check(verdicts.length === submit.entries.length, "Shape");
+  const { verdicts, offsets } = offsetVerdicts(statement);
+  check(verdicts.length === submit.entries.length && offsets.length === verdicts.length, "Shape");
   const results = submit.entries.map((sent, index) => {
     const verdict = verdicts[index];
     if (verdict?.kind === "Refused") return refusalOf(verdict.value);
@@ -88,8 +100,9 @@ export function verifyReceipts(
     check(header.class === classOf(sent.entry.content) && header.author === authorHash(sent.entry), "Receipt");
     check(!isBlank(header) || sent.entry.content.kind === "Decline", "Receipt");
     const tenure = chain.tenures[header.tenure];
-    check(tenure, "Receipt");
-    return verified({ ...headNamedBy(header), position: positionIn(tenure, header.position) });
+    const within = BigInt(header.position) + (offsets[index] ?? 0n);
+    check(tenure && withinLoss(within) === within, "Receipt");
+    return verified({ ...headNamedBy(header), position: firstPosition(tenure) + within, index: header.position });
   });
   return verified({ statement, results });
 }

@@ -1,6 +1,7 @@
 import { check } from "../lie.js";
 import { checkUnderstood, laterInStatement } from "../rules/later.js";
 import { LIMITS } from "../rules/limits.js";
+import { firstPosition, Numbering } from "../rules/positions.js";
 import { settingsAfter } from "../rules/settings.js";
 import { isWhole, settingsHash } from "../rules/text.js";
 import { headOf, sameHead } from "../rules/tip.js";
@@ -9,7 +10,16 @@ import type { TailMode } from "../wire/requests.js";
 import type { Hash } from "../wire/state.js";
 import type { Chain } from "./chain.js";
 import { Hindsight } from "./hindsight.js";
-import { applyPurges, type Commit, checkExpiry, checkMissing, checkWithheld, type Linked, Linker } from "./slots.js";
+import {
+  applyPurges,
+  type Commit,
+  checkExpiry,
+  checkMissing,
+  checkWithheld,
+  type Linked,
+  Linker,
+  withPurge,
+} from "./slots.js";
 import { type StreamState, streamState } from "./snapshot.js";
 import { type Answer, verifySigned } from "./statement.js";
 import { type Verified, verified } from "./verified.js";
@@ -30,9 +40,9 @@ export async function verifyTail(
   const statement = verifySigned(chain, frame.statement);
   check(request === null, "OtherRequest");
 
-  const linker = new Linker(chain);
+  const linker = new Linker(chain, before.settings.jumps);
   const commits: Linked[] = [];
-  let { tip, settings } = before;
+  let { tip, settings, numbering } = before;
   let lastTenure = tip.tenure;
   for (const step of frame.steps) {
     if (step.kind === "Slots") {
@@ -42,6 +52,12 @@ export async function verifyTail(
         checkMissing(commit, settings);
         if (commit.entry) settings = settingsAfter(settings, commit.entry, commit.index);
         lastTenure = commit.header.tenure;
+        if (settings.jumps !== numbering.jumps || settings.losses !== numbering.losses)
+          numbering = new Numbering(
+            settings.losses,
+            firstPosition(chain.tenures[lastTenure] ?? chain.current),
+            settings.jumps,
+          );
         commits.push(commit);
       }
       tip = linked.tip;
@@ -59,6 +75,8 @@ export async function verifyTail(
   linker.warrant(tip.stream, null, commits, frame.warrants);
   const pass = await linker.finish();
   // A relay may join frames, and in mode `Heads` it could deliver a message and skip its purge.
-  const delivered = applyPurges(commits).filter(({ header }) => mode !== "Heads" || header.class !== "Message");
-  return verified({ statement, commits: delivered.map(pass), state: streamState(tip, settings) });
+  const delivered = applyPurges(commits.map((it) => withPurge(it, numbering))).filter(
+    ({ header }) => mode !== "Heads" || header.class !== "Message",
+  );
+  return verified({ statement, commits: delivered.map(pass), state: streamState(tip, settings, numbering) });
 }

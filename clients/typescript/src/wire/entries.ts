@@ -111,6 +111,7 @@ export const Content = variants({
   Later: { value: Extension },
   Timeout: { user: Key, for_s: u32 },
   KeepInvite: { key: Key, is_lasting: bool },
+  Jump: { position: Position },
 });
 export type Content = Infer<typeof Content>;
 

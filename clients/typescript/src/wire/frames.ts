@@ -162,6 +162,7 @@ export const Verdict = variants({
   Overloaded: {},
   Later: { value: Extension },
   Preview: { value: struct({ header: Header, texts: PreviewTexts, members: u64, inner: Hash, extensions: Hash }) },
+  Offsets: { value: list(u64, 256) },
 });
 export type Verdict = Infer<typeof Verdict>;
 

@@ -192,6 +192,11 @@ export const NO_RULES: Rules = {
   previewed: false,
 };
 
+export const JUMPS_MAX = 1024;
+/** The commits from which a stream's positions count on, since its server had stopped uncleanly. */
+export const Jumps = list(struct({ index: Index, position: Position }), JUMPS_MAX);
+export type Jumps = Infer<typeof Jumps>;
+
 const AddedIn4 = struct({ locked: bool, previewed: bool, extensions: Extensions });
 const AddedIn3 = struct({
   losses: list(Position, 1024),
@@ -204,17 +209,20 @@ export const Settings = reshaped(
   struct({
     name: string,
     topic: string,
-    full_since: option(Index),
+    full_since: ending(Index, Jumps),
     retention_s: option(u32),
     keys_open: bool,
     keys: map(bytes, 128),
     end: ending(u64, ending(Closing, AddedIn3)),
   }),
-  ({ end: [seal, in2], ...rest }) => {
+  ({ full_since: [full_since, jumps], end: [seal, in2], ...rest }) => {
+    check(jumps?.length !== 0, "Malformed");
     const in3 = in2?.[1];
     const in4 = in3?.name[1];
     return {
       ...rest,
+      full_since,
+      jumps: jumps ?? [],
       seal,
       format: in4 ? FORMAT_4 : in3 ? FORMAT_3 : in2 ? FORMAT_2 : FORMAT_1,
       closed: in2?.[0] ?? null,
@@ -224,10 +232,14 @@ export const Settings = reshaped(
       extensions: in4?.extensions ?? [],
     };
   },
-  ({ seal, format, closed, losses, namings: [name, topic], rules, extensions, ...rest }) => {
+  ({ full_since, jumps, seal, format, closed, losses, namings: [name, topic], rules, extensions, ...rest }) => {
     const in4 = format > FORMAT_3 ? { locked: rules.locked, previewed: rules.previewed, extensions } : undefined;
     const in3 = format > FORMAT_2 ? { losses, name: [name, in4] as const, topic, rules } : undefined;
-    return { ...rest, end: [seal, format > FORMAT_1 ? ([closed, in3] as const) : undefined] as const };
+    return {
+      ...rest,
+      full_since: [full_since, jumps.length > 0 ? jumps : undefined] as const,
+      end: [seal, format > FORMAT_1 ? ([closed, in3] as const) : undefined] as const,
+    };
   },
 );
 export type Settings = Infer<typeof Settings>;

@@ -104,7 +104,9 @@ impl Import<'_> {
         // A purge is judged by the slot that it cites, so that must be here.
         let has_cited = |group: &Group| {
             runs.iter().all(|it| {
-                !it.cites_any(group.received(&it.run().stream).min(it.run().start)..it.run().start)
+                let (stream, start) = (&it.run().stream, it.run().start);
+                let held = group.streams.get(stream).map(|held| &**held);
+                !it.cites_any(held, group.received(stream).min(start)..start)
             })
         };
         let (none, mut may_follow) = (Marks::new(), true);

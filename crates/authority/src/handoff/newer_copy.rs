@@ -9,7 +9,7 @@ use guildhall_flow::WAIT_LIMIT;
 use guildhall_host::Lane;
 use guildhall_machine::Group;
 use guildhall_machine::history::Reader;
-use guildhall_protocol::{Chain, GroupId, Head, Hint, Positions, PublicKey, StreamId, index_of};
+use guildhall_protocol::{Chain, GroupId, Head, Hint, Positions, PublicKey, StreamId};
 use guildhall_replica::peer::{PeerFrame, PeerRequest};
 use guildhall_replica::{Answer, Load};
 
@@ -66,8 +66,9 @@ impl Authority {
         let read = move |archive: &_, reach| {
             let lacking = |id: &StreamId| {
                 let texts = missing.get(id).into_iter().flatten();
-                let texts = texts.map(|it| index_of(it.start)..index_of(it.end));
-                let reader = Reader::new(held.get(id)?, archive, reach);
+                let stream = held.get(id)?;
+                let texts = texts.map(|it| stream.jumps().indexes_of(it));
+                let reader = Reader::new(stream, archive, reach);
                 Some((*id, texts.chain(reader.damaged()).collect()))
             };
             Ok(own.iter().filter_map(lacking).collect())

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use guildhall_protocol::limits::ENTRIES_MAX;
 use guildhall_protocol::verify::Receipt;
-use guildhall_protocol::{Refusal, encode};
+use guildhall_protocol::{Content, Refusal, Window, encode};
 
 use super::review::Review;
 use super::{Courier, Scope};
@@ -132,6 +132,10 @@ impl Courier<'_> {
         refusal: Refusal,
         breaks: u64,
     ) -> Result<(), Error> {
+        if refusal == Refusal::NoSuchTarget && matches!(item.meant(), Some(Content::Purge { .. })) {
+            // It may span a jump that is news.
+            let _ = self.group.read(item.stream, Window::NONE).await;
+        }
         match Step::after_refusal(refusal, self.is_stale(item, refusal)) {
             Step::Keep | Step::Split => {}
             Step::Renew => {

@@ -44,11 +44,8 @@ impl Group {
             BTreeSet::from_iter(held.filter(|it| *it != self.id().stream() && !it.is_channel()));
         for leave in writes.record.all().iter().filter(|it| it.meant() == Some(&Content::Leave)) {
             let last = heads.latest(leave.stream).map(|head| head.position);
-            if leave
-                .landings
-                .iter()
-                .any(|it| Some(guildhall_protocol::index_of(it.position)) >= last)
-            {
+            let jumps = knowledge.reader.losses.jumps(leave.stream);
+            if leave.landings.iter().any(|it| Some(jumps.index_of(it.position)) >= last) {
                 held.remove(&leave.stream);
             }
         }

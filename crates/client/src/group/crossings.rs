@@ -1,11 +1,11 @@
 //! What becomes of heads and cursors when the chain or a stream crosses a declared loss.
 
 use guildhall_protocol::verify::VerifiedStream;
-use guildhall_protocol::{Chain, Head};
+use guildhall_protocol::{Chain, Head, Numbering, StreamId};
 
 use crate::group::Reader;
 use crate::state::heads::SignedHead;
-use crate::state::losses::{Place, brought_back};
+use crate::state::losses::Place;
 
 impl Reader {
     /// Follows the chain's change from `old`. Across a loss, what was asked or verified before says
@@ -20,7 +20,7 @@ impl Reader {
         let mut left = old.tenures().iter().filter(|it| it.copied.is_some() && !new.has(it.record));
         if let Some(tenure) = left.find(|it| is_shared(it.loss)) {
             let streams = Vec::from_iter(self.cursors.known());
-            streams.into_iter().for_each(|it| self.deliver_again(it, tenure.position(0)));
+            streams.into_iter().for_each(|it| self.deliver_again(it, tenure.first_position()));
         }
     }
 
@@ -33,15 +33,24 @@ impl Reader {
             self.heads.receipts.insert(SignedHead { head, statement });
         }
         let old = self.losses.numbering(id);
-        if old.parting(new).is_none() {
+        self.numbered.insert(id, stream.tip().roots().settings);
+        // A snapshot may have been overtaken by one that shows a later jump.
+        if old.parting(new).is_none_or(|it| old.continues(new) && it >= stream.indexes().end) {
             return;
         }
         match new.is_plain() {
             true => self.losses.numberings.remove(&id),
             false => self.losses.numberings.insert(id, new.clone()),
         };
-        if let Some(position) = brought_back(&old, new) {
+        if let Some(position) = new.brought_back(&old) {
             self.deliver_again(id, position);
+        }
+    }
+
+    /// Takes the numbering of a tail that has met a jump, unless it has been overtaken.
+    pub fn follow_jump(&mut self, stream: StreamId, new: &Numbering) {
+        if new.continues(&self.losses.numbering(stream)) {
+            self.losses.numberings.insert(stream, new.clone());
         }
     }
 }

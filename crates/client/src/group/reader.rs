@@ -22,6 +22,8 @@ pub(crate) struct Reader {
     /// See [`Group::rewinds`].
     pub rewinds: Vec<(StreamId, u64)>,
     pub losses: Losses,
+    /// The hash of the settings from which each stream's numbering was last taken in this run.
+    pub numbered: BTreeMap<StreamId, guildhall_protocol::Hash>,
     /// How often the chain has crossed a loss in this run.
     pub breaks: u64,
     /// The most slots that a read asks for. It is lowered for a link too slow for a whole page.
@@ -44,6 +46,7 @@ impl Reader {
             clearings,
             rewinds,
             losses,
+            numbered: BTreeMap::new(),
             breaks,
             page_slots_max,
             markers,

@@ -156,7 +156,7 @@ impl Counter {
         else {
             return Ok(());
         };
-        let (numbering, total) = (shown.numbering(), follower.tip().counts().less_purges());
+        let (numbering, total) = (&**follower.numbering(), follower.tip().counts().less_purges());
         let (marked, own_end) = {
             let (shared, own) = (self.shared.markers.borrow(), &mut self.group.reader().markers);
             marker_names(stream, numbering).into_iter().for_each(|it| own.merge(&shared.of(it)));

@@ -1,5 +1,7 @@
 //! How a stream's unread messages are counted. `vectors/unread.json` holds both clients to this.
 
+use std::collections::BTreeMap;
+
 use guildhall_protocol::{
     Class, Counts, Index, Markers, Numbering, Positions, StreamId, Time, loss_of,
 };
@@ -18,9 +20,14 @@ pub fn last_own(stream: StreamId) -> StreamId {
     alias(stream, 1)
 }
 
+/// Where the positions before `end` end, for each loss number.
+fn run_ends(numbering: &Numbering, end: u64) -> BTreeMap<u32, u64> {
+    numbering.survivors(0..end).map(|it| (loss_of(it.start), it.end)).collect()
+}
+
 /// The names of all the markers that a count in `stream` needs.
 pub fn marker_names(stream: StreamId, numbering: &Numbering) -> Vec<StreamId> {
-    let runs = numbering.survivors(0..u64::MAX).map(|it| alias(stream, loss_of(it.start) + 2));
+    let runs = run_ends(numbering, u64::MAX).into_keys().map(|it| alias(stream, it + 2));
     runs.chain([stream, last_own(stream)]).collect()
 }
 
@@ -28,10 +35,9 @@ pub fn marker_names(stream: StreamId, numbering: &Numbering) -> Vec<StreamId> {
 /// commits back below it, so after a loss each run of positions has a marker too.
 pub fn marking(stream: StreamId, numbering: &Numbering, position: u64, time: Time) -> Markers {
     let mut markers = Markers::after(stream, position, time);
-    let runs =
-        Vec::from_iter(numbering.survivors(0..position + 1).filter(|_| !numbering.is_plain()));
-    for run in runs.iter().rev().take(RUNS_MARKED) {
-        markers.merge(&Markers::after(alias(stream, loss_of(run.start) + 2), run.end - 1, time));
+    let runs = run_ends(numbering, position + 1).into_iter().filter(|_| numbering.has_loss());
+    for (loss, end) in runs.rev().take(RUNS_MARKED) {
+        markers.merge(&Markers::after(alias(stream, loss + 2), end - 1, time));
     }
     markers
 }
@@ -39,7 +45,7 @@ pub fn marking(stream: StreamId, numbering: &Numbering, position: u64, time: Tim
 /// By the furthest marker whose run the stream still has.
 pub fn first_unread(markers: &Markers, stream: StreamId, numbering: &Numbering) -> u64 {
     let furthest = markers.first_unread(stream);
-    let numbers = Vec::from_iter(numbering.survivors(0..u64::MAX).map(|it| loss_of(it.start)));
+    let numbers = Vec::from_iter(run_ends(numbering, u64::MAX).into_keys());
     let runs = numbers.iter().map(|it| markers.first_unread(alias(stream, it + 2)));
     runs.max().filter(|it| *it > 0 && !numbers.contains(&loss_of(furthest))).unwrap_or(furthest)
 }

@@ -93,7 +93,7 @@ impl Group {
             }
             let mut kept = heads.of(stream).filter(|it| it.head.position >= joined);
             kept.next()
-                .filter(|_| losses.numbering(stream) == *shown.numbering())
+                .filter(|_| losses.numbering(stream).continues(shown.numbering()))
                 .ok_or(Refusal::NoAccess)?
                 .clone()
         };

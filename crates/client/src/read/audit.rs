@@ -19,7 +19,7 @@ use guildhall_protocol::{
 use crate::parallel::in_parallel;
 use crate::read::read_ahead::{self, Source};
 use crate::read::repeats::LiveEntries;
-use crate::{AuditFault, Error, Group};
+use crate::{AuditFault, Error, Group, Reading};
 
 /// A stream that passed.
 #[derive(Clone, Debug)]
@@ -64,6 +64,7 @@ struct Part {
     commits: Vec<Commit>,
     /// The facts of each slot that one of the commits cites.
     cited: BTreeMap<u64, Facts>,
+    jumps: guildhall_protocol::Jumps,
     /// Why the audit ends here.
     error: Option<Error>,
 }
@@ -197,7 +198,7 @@ impl Source for Audited {
 
     async fn read(self, group: Group, positions: Positions) -> Result<(u64, Part), Error> {
         let (start, mut count) = (positions.start, (positions.end - positions.start) as u32);
-        let commits = loop {
+        let Reading { page: commits, stream } = loop {
             match read(&group, self.0, start, count).await {
                 // Halving a page that the authority cannot prove closes in on the commit at fault.
                 Err(Error::Lied { server, lie })
@@ -212,37 +213,32 @@ impl Source for Audited {
         if commits.iter().filter_map(Commit::entry).any(|it| it.is_later()) {
             return Err(group.authority_lied(Lie::Later));
         }
-        let mut cited = BTreeMap::new();
+        let (mut cited, jumps) = (BTreeMap::new(), stream.settings().jumps.clone());
         for commit in &commits {
-            let cites = commit.entry().and_then(|entry| entry.content.cites());
+            let cites = commit.entry().and_then(|entry| entry.content.cites(&jumps));
             let Some(position) = cites.filter(|&it| it < commit.index().0) else { continue };
             let facts = match position.checked_sub(start) {
                 Some(index) => commits[index as usize].slot().facts(),
-                None => read(&group, self.0, position, 1).await?[0].slot().facts(),
+                None => read(&group, self.0, position, 1).await?.page[0].slot().facts(),
             };
             cited.insert(position, facts);
         }
-        Ok((commits.len() as u64, Part { commits, cited, error: None }))
+        Ok((commits.len() as u64, Part { commits, cited, jumps, error: None }))
     }
 }
 
 impl Part {
     fn cited_by(&self, commit: &Commit) -> Option<Facts> {
-        self.cited.get(&commit.entry()?.content.cites()?).copied()
+        self.cited.get(&commit.entry()?.content.cites(&self.jumps)?).copied()
     }
 }
 
 /// At least one commit, from `start` on.
-async fn read(
-    group: &Group,
-    stream: StreamId,
-    start: u64,
-    count: u32,
-) -> Result<Vec<Commit>, Error> {
+async fn read(group: &Group, stream: StreamId, start: u64, count: u32) -> Result<Reading, Error> {
     let window = Window::From { start, count };
     let reading = group.read_with(stream, window, &CheckLater).await?;
     match reading.page.first().map(Commit::index) == Some(Index(start)) {
-        true => Ok(reading.page),
+        true => Ok(reading),
         false => Err(Error::HistoryHidden { floor: reading.stream.indexes().start.0 }),
     }
 }
@@ -268,7 +264,7 @@ fn step(
 /// Moves `ledger` past `part`. If the state does not come out as signed, the replay says where.
 fn skim(chain: &Chain, ledger: &mut Ledger, owed: &mut Owed, part: &Part) -> Result<(), Error> {
     for commit in &part.commits {
-        let owing = owed.read(commit.index().0, commit.slot());
+        let owing = owed.read(commit.index().0, commit.slot(), &part.jumps);
         owing.map_err(|error| failed(commit.index().0, error))?;
     }
     let Some((last, before)) = part.commits.split_last() else { return Ok(()) };

@@ -92,8 +92,8 @@ impl Pages {
         Ok(page)
     }
 
-    pub(crate) async fn all(mut self) -> Result<Vec<Commit>, Error> {
-        let count = self.left.end - self.left.start;
+    /// All its commits, of which there must be `count`.
+    pub(crate) async fn all(mut self, count: u64) -> Result<Vec<Commit>, Error> {
         let mut commits = self.next().await?.unwrap_or_default();
         while let Some(page) = self.next().await? {
             commits.extend(page);

@@ -51,7 +51,8 @@ impl Listings {
             let breaks = group.reader().breaks;
             let Some(listing) = self.stored_page().await? else { return Ok(None) };
             let mut numbering = group.reader().losses.numbering(self.stream);
-            if !group.chain().is_some_and(|chain| numbering.is_under(chain.current())) {
+            // Other settings may have more jumps.
+            if group.reader().numbered.get(&self.stream) != Some(&listing.roots().settings) {
                 numbering = group.read(self.stream, Window::NONE).await?.stream.numbering().clone();
             }
             // Rows from before a loss have no place in a later numbering.
@@ -166,23 +167,26 @@ impl Group {
             }
         }
         let mut settings = Settings::clone(start.settings());
-        let meanwhile = start.readable().end..start.numbering().position(head.index() + 1);
+        let numbering = match head == start.signed_head() {
+            true => start.numbering().clone(),
+            false => self.read(stream, Window::NONE).await?.stream.numbering().clone(),
+        };
+        let meanwhile = start.readable().end..numbering.position(head.index() + 1);
         let pages = self.pages(stream, meanwhile, Direction::Forwards, PAGE_SLOTS_MAX);
-        let commits = pages.all().await;
+        let commits = pages.all(head.index() + 1 - start.indexes().end).await;
         // Rows from before a loss may be of commits that no replay has.
         if breaks != self.reader().breaks {
             return Ok(None);
         }
         let commits = commits?;
         commits.iter().for_each(|commit| repeat(&mut members, &mut settings, commit));
-        clear_purged_names(&mut members, &commits);
+        clear_purged_names(&mut members, &commits, &settings);
         if members.root() != root {
             // A later release's fold may do more to a row than is repeated here.
             let is_later = !settings.extensions.is_empty()
                 || commits.iter().filter_map(Commit::entry).any(|it| it.is_later());
             return Err(self.authority_lied(if is_later { Lie::Later } else { Lie::Rows }));
         }
-        let numbering = start.numbering();
         Ok(Some(Roster { head: numbering.place(head), members: numbering.place(members) }))
     }
 
@@ -225,9 +229,10 @@ impl Group {
     }
 }
 
-fn clear_purged_names(members: &mut MerkleMap<Member>, commits: &[Commit]) {
+fn clear_purged_names(members: &mut MerkleMap<Member>, commits: &[Commit], settings: &Settings) {
     let entries = commits.iter().filter_map(Commit::entry);
-    let purged = BTreeSet::from_iter(entries.flat_map(|entry| entry.content.singles()));
+    let purged =
+        BTreeSet::from_iter(entries.flat_map(|entry| entry.content.singles(&settings.jumps)));
     for (user, member) in members.clone().iter().take_while(|_| !purged.is_empty()) {
         if member.naming.is_some_and(|it| purged.contains(&it.position)) {
             members.update(user, Member::clear_name);

@@ -6,7 +6,7 @@ use guildhall_protocol::limits::{MESSAGE_BYTES_MAX, SNAPSHOT_STREAMS_MAX};
 use guildhall_protocol::verify::{Commit, VerifiedSnapshot, VerifiedStream, Verifier};
 use guildhall_protocol::{
     Addressed, Admission, Annex, Ask, Frame, Modes, Open, Operation, Problem, PublicKey, Refusal,
-    Request, StreamId, TailMode, Want, Window, index_of,
+    Request, StreamId, TailMode, Want, Window,
 };
 
 use crate::ask::{Asker, LIFETIME_S, is_correction};
@@ -63,12 +63,16 @@ impl Opener {
     /// Asks for no commit and no tail.
     pub fn bare() -> Self {
         let modes = Modes { own: TailMode::Full, channels: Vec::new() };
-        Self { channels: None, ..Self::resuming(&BTreeMap::new(), (&modes, None), None) }
+        Self {
+            channels: None,
+            ..Self::resuming(|_, next| next, &BTreeMap::new(), (&modes, None), None)
+        }
     }
 
     /// Asks for what follows each of `cursors` in its mode: as much as comes in a second at the `pace` that the
     /// user's link has shown, in bytes.
     pub fn resuming(
+        index_of: impl Fn(StreamId, u64) -> u64,
         cursors: &BTreeMap<StreamId, u64>,
         (modes, tail): (&Modes, Option<TailMode>),
         pace: Option<u64>,
@@ -83,7 +87,8 @@ impl Opener {
             TailMode::Full => Window::From { start, count: slots },
             TailMode::Heads => Window::From { start, count: 0 },
         };
-        let windows = cursors.iter().map(|(id, next)| (*id, gap(modes.of(*id), index_of(*next))));
+        let windows =
+            cursors.iter().map(|(&id, &next)| (id, gap(modes.of(id), index_of(id, next))));
         let windows = windows.collect();
         let (joins, invites, is_bare, asker) = Default::default();
         Self {

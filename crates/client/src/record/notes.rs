@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use guildhall_protocol::verify::{Commit, VerifiedSnapshot};
 use guildhall_protocol::{
-    Addressed, Chain, Class, Content, Entry, Index, Member, PublicKey, Refusal, StreamId, index_of,
+    Addressed, Chain, Class, Content, Entry, Index, Member, PublicKey, Refusal, StreamId,
 };
 
 use super::item::{Landing, Outgoing, Status};
@@ -126,10 +126,9 @@ impl Record {
         if purge.class() != Class::Purge {
             return;
         }
-        let singles = purge.singles();
+        let singles = purge.named_singly();
         self.withdraw_where(stream, |kind, position| {
-            purge.purges(position)
-                && (kind == Kind::Message || singles.contains(&index_of(position)))
+            purge.purges(position) && (kind == Kind::Message || singles.contains(&position))
         });
     }
 

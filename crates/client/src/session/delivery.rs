@@ -249,7 +249,8 @@ impl Delivery {
                 (Move::Pass(mode, start), Event::Commits { head, commits, notices, .. }) => {
                     let before = self.cursor(stream).expect("a stream begins before its commits");
                     let positions = commits.iter().map(Commit::position);
-                    let after = before.after(mode, start..head.position + 1, positions);
+                    let index_of = |it| self.group.reader().losses.jumps(stream).index_of(it);
+                    let after = before.after(mode, start..head.position + 1, positions, index_of);
                     let is_counted = |commit: &Commit| commit.header().class.is_counted();
                     let undue = commits.extract_if(.., |it| {
                         !before.delivers(after, it.position(), is_counted(it))

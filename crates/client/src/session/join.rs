@@ -132,7 +132,9 @@ impl Group {
         let untailed = if selection.skips_movements { TailMode::Messages } else { TailMode::Full };
         let (mode, pace) = (view.tail.unwrap_or(untailed), self.client().pace());
         let delivery = Delivery::new(self.clone(), mode, selection);
-        let mut opener = Opener::resuming(&delivery.starts(), (&delivery.modes, view.tail), pace);
+        let index_of = |id, next| self.reader().losses.jumps(id).index_of(next);
+        let mut opener =
+            Opener::resuming(index_of, &delivery.starts(), (&delivery.modes, view.tail), pace);
         let joined = invites.iter().map(|(stream, _)| *stream);
         let usual = || joined.chain([self.id().stream()]).chain(self.followed()).collect();
         let screen = |stream| match delivery.modes.of(stream) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use guildhall_protocol::verify::VerifiedStream;
-use guildhall_protocol::{Positions, StreamId, index_of};
+use guildhall_protocol::{Positions, StreamId, loss_of};
 
 use crate::state::trail::copies;
 use crate::{Cursor, Event, Session};
@@ -27,7 +27,7 @@ impl Session {
         let loss = chain.tenure(snapshot.statement().value.tenure).map_or(0, |it| it.loss);
         self.delivery.loss = loss;
         let ends = self.delivery.ends();
-        let is_plain = ends.values().all(|end| index_of(*end) == *end)
+        let is_plain = ends.values().all(|end| loss_of(*end) == 0)
             && self.delivery.trails.values().all(|it| it.loss == 0);
         if chain.current().loss > 0 || self.breaks > 0 || !is_plain {
             if is_current {

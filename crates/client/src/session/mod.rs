@@ -20,9 +20,7 @@ use std::sync::Arc;
 
 use futures::future::RemoteHandle;
 use guildhall_protocol::verify::{Commit, Follower, VerifiedSnapshot, VerifiedStream};
-use guildhall_protocol::{
-    Entry, Head, Numbering, Positions, Refusal, StreamId, TailMode, Window, index_of,
-};
+use guildhall_protocol::{Content, Entry, Head, Positions, Refusal, StreamId, TailMode, Window};
 use tokio::time::Instant;
 
 use crate::parallel::spawn;
@@ -306,7 +304,7 @@ impl Session {
             let counted = stream.tip().messages().saturating_sub(counted);
             let screen = screen.map(|index| stream.numbering().position(index));
             self.absorb_stream(stream, page, before.remove(&id), screen, is_resumed);
-            let next = index_of(self.cursors[&id]);
+            let next = stream.numbering().index(self.cursors[&id]).0;
             if next <= head.position {
                 let start =
                     self.delivery.cursor(id).map_or(0, |it| it.messages).max(self.cursors[&id]);
@@ -384,10 +382,14 @@ impl Session {
         if self.group.note_commits(self.breaks, &commits) {
             self.erasing = self.group.review_erasures_aside(self.snapshot.clone());
         }
-        // Finding a stream costs a search, which a group with no loss is spared.
-        let shown = self.snapshot.streams().first().filter(|it| !it.numbering().is_plain());
-        let shown = shown.and_then(|_| self.snapshot.stream(head.stream));
-        let head = shown.map_or(&Numbering::default(), |it| it.numbering()).place_head(head);
+        let followed = self.follower(head.stream).map(|it| &**it.numbering());
+        let numbering = followed.or_else(|| Some(self.snapshot.stream(head.stream)?.numbering()));
+        let numbering = numbering.expect("only a snapshot's streams are delivered");
+        let is_jump = |entry: &Entry| matches!(entry.content, Content::Jump { .. });
+        if commits.iter().filter_map(Commit::entry).any(is_jump) {
+            self.group.reader().follow_jump(head.stream, numbering);
+        }
+        let head = numbering.place_head(head);
         let start = self.cursors.insert(head.stream, head.position + 1);
         let start = start.unwrap_or(head.position + 1);
         self.delivery.deliver(start, head, commits, origin, mode);
@@ -468,7 +470,9 @@ impl Session {
         for (channel, start) in self.delivery.take_modes() {
             self.cursors.entry(channel).and_modify(|next| *next = start.min(*next));
         }
-        let mut opener = Opener::resuming(&self.cursors, (&self.delivery.modes, self.mode), pace);
+        let index_of = |id, next| group.reader().losses.jumps(id).index_of(next);
+        let mut opener =
+            Opener::resuming(index_of, &self.cursors, (&self.delivery.modes, self.mode), pace);
         opener.windows.extend(&self.screens);
         opener.routing = Routing::Reopen;
         self.opening = Some(spawn(opener.run(group)));

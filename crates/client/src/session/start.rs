@@ -1,7 +1,7 @@
 //! Where a session starts a stream. `docs/spec/protocol.md` has the rule, and `vectors/starts.json` holds
 //! both clients to it.
 
-use guildhall_protocol::index_of;
+use guildhall_protocol::within_loss;
 
 use crate::state::progress::{Cursor, Progress};
 
@@ -39,7 +39,7 @@ impl Start {
     ) -> Self {
         match progress {
             // A cursor at 0 has delivered nothing that a hole could follow.
-            Progress::At(cursor) if index_of(cursor.commits) > 0 && cursor.commits < floor => {
+            Progress::At(cursor) if within_loss(cursor.commits) > 0 && cursor.commits < floor => {
                 Self::Returned(cursor.raised(floor).capped(end))
             }
             Progress::At(cursor) => Self::Continued(cursor.raised(floor).capped(end)),

@@ -4,9 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use guildhall_protocol::{
-    Chain, Hash, Head, Index, Numbering, Signed, Statement, StreamId, index_of,
-};
+use guildhall_protocol::{Chain, Hash, Head, Jumps, Numbering, Signed, Statement, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::state::heads::{Heads, SignedHead};
@@ -24,8 +22,11 @@ pub(crate) struct Place {
 }
 
 impl Place {
-    pub fn of(chain: &Chain, tenure: u32, index: u64) -> Option<Self> {
-        chain.tenure(tenure).map(|it| Self { record: it.record, position: it.position(index) })
+    /// After a jump that `jumps` lack, it lies in that jump's hole.
+    fn of(chain: &Chain, tenure: u32, index: u64, jumps: &Jumps) -> Option<Self> {
+        chain
+            .tenure(tenure)
+            .map(|it| Self { record: it.record, position: jumps.position(it, index) })
     }
 
     pub fn is_in(self, chain: &Chain, numbering: &Numbering) -> bool {
@@ -35,18 +36,10 @@ impl Place {
 
 pub(crate) type Aside = (Place, Head, Arc<Signed<Statement>>);
 
-/// The first commit that a cursor under `old` may have passed over. A new loss lies beyond every
-/// cursor, but a later copy, or a branch that wins, can bring commits back. It is the lower of that index's
-/// two positions, so that the cursor lies before a hole there, which is still to be told.
-pub(crate) fn brought_back(old: &Numbering, new: &Numbering) -> Option<u64> {
-    let [was, is] = old.parting(new).map(|index| [old, new].map(|it| it.position(index)))?;
-    (is <= old.position(Index(index_of(u64::MAX)))).then_some(was.min(is))
-}
-
 /// See the module.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Losses {
-    /// As each stream's last snapshot had it, unless that is plain.
+    /// As each stream's last snapshot or tail had it, unless that is plain.
     pub numberings: BTreeMap<StreamId, Numbering>,
     /// Those of the streams that have been read.
     #[serde(default)]
@@ -61,6 +54,11 @@ impl Losses {
         self.numberings.get(&stream).cloned().unwrap_or_default()
     }
 
+    /// Those that are known. There may be later ones.
+    pub fn jumps(&self, stream: StreamId) -> &Jumps {
+        self.numberings.get(&stream).map_or(Jumps::NONE, Numbering::jumps)
+    }
+
     /// Takes `heads` out of use, if the change from `old` to `new` brings a loss or leaves a branch
     /// that has one. Returns whether it does.
     pub fn set_aside(&mut self, old: &Chain, new: &Chain, heads: &mut Heads) -> bool {
@@ -69,7 +67,8 @@ impl Losses {
             return false;
         }
         for SignedHead { head, statement } in std::mem::take(heads).all().cloned() {
-            let place = Place::of(old, statement.value.tenure, head.position);
+            let place =
+                Place::of(old, statement.value.tenure, head.position, self.jumps(head.stream));
             self.aside.extend(place.map(|place| (place, head, statement)));
         }
         self.aside.drain(..self.aside.len().saturating_sub(ASIDE_MAX));
@@ -79,7 +78,7 @@ impl Losses {
     /// Where cursors that were kept beside these numberings must go back to, beside those of `later`.
     pub fn rewinds_for(&self, later: &Self) -> Vec<(StreamId, u64)> {
         let all = self.numberings.iter();
-        all.filter_map(|(&id, old)| Some((id, brought_back(old, &later.numbering(id))?))).collect()
+        all.filter_map(|(&id, old)| Some((id, later.numbering(id).brought_back(old)?))).collect()
     }
 
     /// Takes what `other` has changed since `base`, but no numbering in place of one under `chain`.
@@ -89,8 +88,9 @@ impl Losses {
         };
         self.aside.extend(Vec::from_iter(other.aside.iter().filter(|it| is_new(it)).cloned()));
         for (&id, theirs) in &other.numberings {
-            let is_latest = chain.is_some_and(|it| self.numbering(id).is_under(it.current()));
-            if !is_latest && *theirs != base.numbering(id) {
+            let ours = self.numbering(id);
+            let is_latest = chain.is_some_and(|it| ours.is_under(it.current()));
+            if theirs.continues(&ours) || !is_latest && *theirs != base.numbering(id) {
                 self.numberings.insert(id, theirs.clone());
             }
         }

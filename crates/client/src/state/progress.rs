@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use guildhall_protocol::{Numbering, TailMode, index_of};
+use guildhall_protocol::{Numbering, TailMode};
 
 /// A place in one stream. Only delivery moves it, so it stays before what a light tail skips.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,15 +40,16 @@ impl Cursor {
         if mode == TailMode::Full { self.commits } else { self.messages }
     }
 
-    /// Past `positions`, which are what a session in `mode` has of `range`.
+    /// Past `positions`, which are what a session in `mode` has of `range`. See [`guildhall_protocol::Jumps::index_of`].
     pub(crate) fn after(
         self,
         mode: TailMode,
         Range { start, end }: Range<u64>,
         positions: impl Iterator<Item = u64> + Clone,
+        index_of: impl Fn(u64) -> u64,
     ) -> Self {
-        // A loss slot follows the last survivor, although their positions are far apart.
-        let is_next = |position, next| index_of(position) == index_of(next);
+        // A loss slot or a jump follows the commit before it, although their positions are far apart.
+        let is_next = |position, next| position == next || index_of(position) == index_of(next);
         let unbroken_from = |first| {
             positions.clone().fold(first, |next, it| if is_next(it, next) { it + 1 } else { next })
         };
@@ -114,7 +115,7 @@ impl Progress {
         self
     }
 
-    /// With each lost position moved on to its loss slot.
+    /// With each position in a hole moved on to the commit after that.
     pub fn renumbered(self, numbering: &Numbering) -> Self {
         self.map(|next| numbering.position(numbering.index(next)))
     }
@@ -197,7 +198,11 @@ mod tests {
             let numbers = |name: &str| from_value::<Vec<u64>>(case[name].clone()).unwrap();
             let [range, has, counted] = ["range", "has", "counted"].map(numbers);
             let (before, mode) = (cursor(&case["before"]), from_value(case["mode"].clone()));
-            let after = before.after(mode.unwrap(), range[0]..range[1], has.iter().copied());
+            let jumps: Option<guildhall_protocol::Jumps> =
+                from_value(case["jumps"].clone()).unwrap();
+            let (jumps, range) = (jumps.unwrap_or_default(), range[0]..range[1]);
+            let after =
+                before.after(mode.unwrap(), range, has.iter().copied(), |it| jumps.index_of(it));
             let is_due = |it: &u64| before.delivers(after, *it, counted.contains(it));
             let found = (after, Vec::from_iter(has.into_iter().filter(is_due)));
             assert_eq!(found, (cursor(&case["after"]), numbers("delivered")), "{}", case["name"]);

@@ -134,7 +134,7 @@ impl Trail {
 
 /// The position of index 0 under a loss number.
 fn first_of(loss: u32) -> u64 {
-    u64::from(loss) * (guildhall_protocol::index_of(u64::MAX) + 1)
+    u64::from(loss) * (guildhall_protocol::within_loss(u64::MAX) + 1)
 }
 
 pub(crate) type Trails = BTreeMap<StreamId, Trail>;

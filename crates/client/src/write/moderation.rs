@@ -161,7 +161,7 @@ impl Group {
                     let refused = self.write_allowed(stream, &contents, is_beyond_rights).await?;
                     cleared.lasting.extend(lasting);
                     let left =
-                        refused.iter().flat_map(|it| it.content.purged().into_owned()).flatten();
+                        refused.iter().flat_map(|it| it.content.named().into_owned()).flatten();
                     cleared.purged += texts.len() - left.count();
                     cleared.unpurged.extend(refused.first().map(|_| stream));
                 }
@@ -333,7 +333,7 @@ fn purges_take_exactly_the_texts_and_each_is_within_a_moderators_rights() {
     let texts = Vec::from_iter(scattered.chain((3000..6000).map(|at| (at, at != 4000))));
     let all = purges(&texts);
     assert!(all.iter().all(|purge| purge.check_size().is_ok() && !purge.erases_much()));
-    let purged = all.iter().rev().flat_map(|purge| purge.purged().into_owned()).flatten();
+    let purged = all.iter().rev().flat_map(|purge| purge.named().into_owned()).flatten();
     assert!(purged.eq(texts.iter().map(|(position, _)| *position)));
-    assert!(all.iter().any(|purge| purge.singles().contains(&4000)) && all.len() < 12);
+    assert!(all.iter().any(|purge| purge.named_singly().contains(&4000)) && all.len() < 12);
 }

@@ -1,4 +1,4 @@
-//! Purging ranges of positions, some of which a declared loss may have taken.
+//! Purging ranges of positions, which may span the holes that losses and jumps leave.
 
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use guildhall_protocol::limits::{PAGE_SLOTS_MAX, READS_MAX};
@@ -8,7 +8,7 @@ use guildhall_protocol::{Content, Entry, Naming, Positions, Refusal, StreamId, W
 use crate::{Direction, Error, Group, Writer};
 
 impl Group {
-    /// Purges the messages in ascending, disjoint `ranges`, which may span lost positions, and the names
+    /// Purges the messages in ascending, disjoint `ranges`, which may span holes, and the names
     /// and topics there that are no longer in use. A range of one position also takes one that is.
     pub async fn purge(&self, stream: StreamId, ranges: Vec<Positions>) -> Result<Receipt, Error> {
         Content::Purge { ranges: ranges.clone() }.check_size()?;
@@ -23,9 +23,8 @@ impl Group {
             }
             let whole = Content::Purge { ranges: ranges.clone() };
             let mut outcome = place.write(stream, whole.clone()).await;
-            let has_loss = group.chain().is_some_and(|chain| chain.current().loss > 0);
-            // The fold takes no range that names a lost position.
-            if outcome == Err(Refusal::NoSuchTarget.into()) && has_loss {
+            // The fold takes no range that reaches into a hole, and a guard counts one that does as long.
+            if matches!(outcome, Err(Error::Refused(Refusal::NoSuchTarget | Refusal::Guarded))) {
                 group.read(stream, Window::NONE).await?;
                 let survivors = group.survivors(stream, &ranges).await?;
                 if survivors != ranges {
@@ -67,7 +66,7 @@ impl Group {
         Ok(found.try_collect::<Vec<_>>().await?.into_iter().flatten().min())
     }
 
-    /// What takes the parts of `ranges` that the last snapshot of `stream` did not show to be lost,
+    /// What takes the parts of `ranges` that the last snapshot of `stream` did not show to be in a hole,
     /// and no more. A range that is cut down to one position would also take a name that is in use.
     pub(crate) async fn survivors(
         &self,

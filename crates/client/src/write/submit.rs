@@ -7,6 +7,7 @@ use guildhall_protocol::limits::ENTRIES_MAX;
 use guildhall_protocol::verify::{Lie, VerifiedVerdicts, Verifier};
 use guildhall_protocol::{
     Addressed, Content, Frame, Header, PublicKey, Refusal, Relayed, Request, StreamId, Submit,
+    Verdict,
 };
 
 use crate::ask::unexpected;
@@ -64,7 +65,7 @@ impl Question for Submission {
         frame: Frame,
     ) -> Result<VerifiedVerdicts, Setback> {
         let Frame::Verdicts(signed) = frame else { return Err(Setback::Fault(unexpected(&frame))) };
-        if signed.value.known_verdicts().len() == 1 && self.needs_seal() {
+        if Verdict::split_offsets(signed.value.known_verdicts()).0.len() == 1 && self.needs_seal() {
             submit.entries.truncate(1);
         }
         let verdicts = verifier.verdicts(&submit, &signed)?;
@@ -160,7 +161,8 @@ impl Group {
     pub(crate) fn head_position(&self, stream: StreamId) -> u64 {
         let (chain, reader) = (self.chain(), self.reader());
         let positions = reader.heads.of(stream).filter_map(|it| {
-            Some(chain.as_ref()?.tenure(it.statement.value.tenure)?.position(it.head.position))
+            let tenure = chain.as_ref()?.tenure(it.statement.value.tenure)?;
+            Some(reader.losses.jumps(stream).position(tenure, it.head.position))
         });
         positions.max().unwrap_or(0)
     }

@@ -36,7 +36,7 @@ pub async fn positions(account: &mut Account, place: &Place, named: Vec<Position
                 return Err(Failure::from(error).next(format!("name positions up to {head}")));
             }
             Err(Error::Refused(Refusal::NoSuchTarget)) => {
-                let cause = "nothing was purged: a declared loss has taken those positions";
+                let cause = "nothing was purged: the stream has no commits at those positions";
                 return Err(Failure::new(Kind::Refused, cause).next("there is nothing to do"));
             }
             purged => purged?,

@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use guildhall_machine::history::BLOCK_SLOTS;
 use guildhall_protocol::{
-    GroupId, Head, Page, Positions, Slot, Slots, StreamId, StreamSnapshot, Tagged, Want, decode,
-    encode,
+    GroupId, Head, Jumps, Page, Positions, Slot, Slots, StreamId, StreamSnapshot, Tagged, Want,
+    decode, encode,
 };
 use guildhall_tail::{Batch, Feed};
 use guildhall_trunk::{Kept, Messages};
@@ -42,20 +42,24 @@ impl Run {
     }
 
     /// The slots after a batch's last skip. It may hold a message and its purge.
-    fn of_batch<'a>(runs: impl IntoIterator<Item = (u64, &'a Slots)>, end: u64) -> Self {
+    fn of_batch<'a>(
+        runs: impl IntoIterator<Item = (u64, &'a Slots)>,
+        end: u64,
+        jumps: &Jumps,
+    ) -> Self {
         let runs = runs.into_iter().map(|(start, slots)| Self::new(start, slots.clone()));
         let [first, last] = [0, end].map(|at| Self::new(at, Slots::default()));
-        runs.chain([last]).fold(first, Self::merged)
+        runs.chain([last]).fold(first, |all, run| all.merged(run, jumps))
     }
 
     /// The newest slots of both.
-    fn merged(self, other: Self) -> Self {
+    fn merged(self, other: Self, jumps: &Jumps) -> Self {
         let (old, new) = if self.start <= other.start { (self, other) } else { (other, self) };
         if new.end <= old.end {
             return old;
         }
         let added = new.slots.slice(old.end.saturating_sub(new.start), u64::MAX);
-        let first = purged_end(&added).min(new.end);
+        let first = purged_end(&added, jumps).min(new.end);
         // What lies between two runs may have purged the older.
         let first = first.max(if new.start > old.end { new.start } else { old.start });
         let first = first.max(new.end.saturating_sub(SCREEN_SLOTS));
@@ -66,11 +70,11 @@ impl Run {
     }
 }
 
-/// The position after the last that any of `slots` purges, or 0.
-fn purged_end(slots: &Slots) -> u64 {
+/// The position after the last that any of `slots` purges, or 0. A jump that `jumps` lack only raises it.
+fn purged_end(slots: &Slots, jumps: &Jumps) -> u64 {
     let end = |slot: &[u8]| {
         let slot = Slot::plain_time(slot).is_none().then(|| decode::<Slot>(slot).ok())??;
-        Some(slot.entry()?.content.purged().last()?.end)
+        Some(slot.entry()?.content.purged(jumps).last()?.end)
     };
     slots.encoded().filter_map(end).max().unwrap_or(0)
 }
@@ -80,6 +84,8 @@ struct Screen {
     run: Run,
     /// Empty until a reader has asked for messages.
     messages: Messages,
+    /// As the last answer had them.
+    jumps: Arc<Jumps>,
     /// With no runs.
     state: Arc<Kept>,
     /// What has come in batches with no gap, and none of it purged. The cache keeps that.
@@ -145,11 +151,11 @@ impl Screens {
     ) {
         let (_no_batch, key) = (feed.tip.lock(), (group, feed.stream));
         let Some(mut screen) = self.0.peek(&key) else { return };
-        screen.messages.take_page(page, want.window.is_forwards(), head.position);
+        screen.messages.take_page(page, want.window.is_forwards(), head.position, &screen.jumps);
         if let Some(end) = screen.messages.end().filter(|end| *end < feed.end()) {
             let Some(since) = feed.runs(end..feed.end()) else { return };
             let slots = since.iter().flat_map(|(run, slots)| run.clone().zip(slots.encoded()));
-            screen.messages.follow(end..feed.end(), slots);
+            screen.messages.follow(end..feed.end(), slots, &screen.jumps);
         }
         self.put(key, screen);
     }
@@ -162,36 +168,46 @@ impl Screens {
         let page = page.map(|it| Run::new(it.span.opening.position, it.span.slots.clone()));
         let page = page.filter(|page| page.end == end && page.slots.0.len() <= SCREEN_BYTES);
         let mut run = page.unwrap_or_else(|| Run::new(end, Slots::default()));
+        let same =
+            old.as_ref().map(|old| old.jumps.clone()).filter(|it| **it == part.settings.jumps);
+        let jumps = same.unwrap_or_else(|| Arc::new(part.settings.jumps.clone()));
         if let Some(old) = &old {
-            run = old.run.clone().merged(run);
+            run = old.run.clone().merged(run, &jumps);
         }
         if run.end < feed.end() {
             let since = feed.slots(run.end..feed.end()).map(|since| Run::new(run.end, since));
-            run = run.merged(since.unwrap_or_else(|| Run::new(feed.end(), Slots::default())));
+            run =
+                run.merged(since.unwrap_or_else(|| Run::new(feed.end(), Slots::default())), &jumps);
         }
         if let Some(state) = state_after(old.as_ref().map(|old| &old.state), part) {
             let (followed, messages) =
                 old.map(|old| (old.followed, old.messages)).unwrap_or_default();
-            self.put(key, Screen { run, messages, state, followed, vouched: Instant::now() });
+            self.put(
+                key,
+                Screen { run, messages, jumps, state, followed, vouched: Instant::now() },
+            );
         }
     }
 
     /// Adds `batch`, which `feed` has just taken, to its screen and to `cache`, if it has a screen.
     pub fn take_batch(&self, group: GroupId, feed: &Feed, batch: &Batch, cache: &Cache) {
         let key = (group, feed.stream);
-        let Some(Screen { run, mut messages, state, followed, .. }) = self.0.peek(&key) else {
+        let Some(Screen { run, mut messages, jumps, state, followed, .. }) = self.0.peek(&key)
+        else {
             return;
         };
         if messages.end().is_some() {
             messages.follow(
                 batch.start..batch.end,
                 batch.runs().flat_map(|(positions, slots)| positions.zip(slots.encoded())),
+                &jumps,
             );
         }
         let followed = followed.filter(|(positions, _)| batch.start <= positions.end);
         let (old, lease) = followed.unwrap_or_else(|| (batch.start..batch.start, Lease::new()));
         let end = old.end.max(batch.end);
-        let purged_end = batch.runs().map(|(_, slots)| purged_end(slots)).max().unwrap_or(0);
+        let purged_end =
+            batch.runs().map(|(_, slots)| purged_end(slots, &jumps)).max().unwrap_or(0);
         // A lease that is not renewed runs out, and takes any purged text with it.
         let followed = (purged_end <= old.start).then(|| {
             lease.renew();
@@ -205,8 +221,8 @@ impl Screens {
             _ => Arc::new(Kept { settings: None, ..(*state).clone() }),
         };
         let runs = batch.runs().map(|(positions, slots)| (positions.start, slots));
-        let run = run.merged(Run::of_batch(runs, batch.end));
-        self.put(key, Screen { run, messages, state, followed, vouched: Instant::now() });
+        let run = run.merged(Run::of_batch(runs, batch.end, &jumps), &jumps);
+        self.put(key, Screen { run, messages, jumps, state, followed, vouched: Instant::now() });
     }
 
     fn put(&self, key: (GroupId, StreamId), screen: Screen) {
@@ -267,7 +283,9 @@ mod tests {
             (0..20, 20..30, Some((25, 22..24)), 24..30),
         ] {
             let [one, other, expected] = [one, other, expected].map(|it| run(it, purge.clone()));
-            for merged in [one.clone().merged(other.clone()), other.merged(one)] {
+            for merged in
+                [one.clone().merged(other.clone(), Jumps::NONE), other.merged(one, Jumps::NONE)]
+            {
                 assert_eq!((merged.start, merged.end), (expected.start, expected.end));
                 assert_eq!(merged.slots, expected.slots);
             }
@@ -276,10 +294,10 @@ mod tests {
 
     #[test]
     fn a_batch_that_comes_again_does_not_bring_back_what_it_purges() {
-        let batch = Run::of_batch([(20, &run(20..26, Some((25, 22..24))).slots)], 26);
-        let screen = run(10..20, None).merged(batch.clone());
+        let batch = Run::of_batch([(20, &run(20..26, Some((25, 22..24))).slots)], 26, Jumps::NONE);
+        let screen = run(10..20, None).merged(batch.clone(), Jumps::NONE);
         assert_eq!(screen.start, 24);
-        let again = screen.merged(batch);
+        let again = screen.merged(batch, Jumps::NONE);
         assert_eq!((again.start, again.end), (24, 26));
     }
 }

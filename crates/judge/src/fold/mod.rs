@@ -4,10 +4,12 @@
 mod channels;
 mod map;
 mod moderation;
+mod positions;
 mod rows;
 
 use std::collections::BTreeMap;
 
+pub use self::positions::Jumps;
 use map::MapRoot;
 pub use map::text_hash;
 pub use moderation::Rules;
@@ -249,12 +251,13 @@ impl<'a> State<'a> {
                 self.settings.closed = Some((self.names.key(user), time));
                 self.end_invites(user, position);
             }
+            Fact::Jump(_) => self.settings.jumps.note(position, fact),
             Fact::Seal => self.settings.seal = Some(position),
             Fact::Purge(ref ranges) => {
                 ranges
                     .iter()
                     .filter(|it| it.end - it.start == 1)
-                    .for_each(|it| self.unname(it.start));
+                    .for_each(|it| self.unname(self.settings.jumps.index(it.start)));
             }
             Fact::Message | Fact::Expire { .. } | Fact::Notice => {}
         }

@@ -21,13 +21,27 @@ pub struct Settings {
     /// Its last member, and when they went.
     pub closed: Option<(Key, u32)>,
     pub rules: super::Rules,
+    pub jumps: super::Jumps,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        let (full_since, retention_s, keys_open, keys, seal, closed, rules) = Default::default();
+        let (full_since, retention_s, keys_open, keys, seal, closed, rules, jumps) =
+            Default::default();
         let (name, topic, format) = (text_digest(b""), text_digest(b""), 1);
-        Self { name, topic, full_since, retention_s, keys_open, keys, seal, format, closed, rules }
+        Self {
+            name,
+            topic,
+            full_since,
+            retention_s,
+            keys_open,
+            keys,
+            seal,
+            format,
+            closed,
+            rules,
+            jumps,
+        }
     }
 }
 
@@ -45,10 +59,22 @@ impl Settings {
             format,
             closed,
             rules,
+            jumps,
         } = self;
         let keys = Vec::from_iter(keys);
-        let all =
-            (name, topic, full_since, retention_s, keys_open, keys, seal, format, closed, rules);
+        let all = (
+            name,
+            topic,
+            full_since,
+            retention_s,
+            keys_open,
+            keys,
+            seal,
+            format,
+            closed,
+            rules,
+            jumps,
+        );
         text_digest(&bcs::to_bytes(&all).expect("BCS takes numbers")) as Digest
     }
 

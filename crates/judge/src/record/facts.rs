@@ -128,6 +128,7 @@ pub enum Fact {
     },
     Invite(Box<Invite>),
     Revoke(Digest),
+    /// This and an expiry name positions, where all else counts by index.
     Purge(Box<[Range<u64>]>),
     /// The authority purges what is older than the retention setting.
     Expire {
@@ -159,6 +160,8 @@ pub enum Fact {
         tenure: u32,
         first_lost: u64,
     },
+    /// The commit has this position, and later ones count on from it.
+    Jump(u64),
     Channel(Box<ChannelFact>),
     /// A channel's first commit.
     BeginChannel {

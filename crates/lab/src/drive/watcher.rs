@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use guildhall_client::{Error, Event, Origin, Session};
 use guildhall_judge::{Rule, translate};
 use guildhall_protocol::verify::{Commit, VerifiedSnapshot, VerifiedStream};
-use guildhall_protocol::{Class, Head, Index, Numbering, PlacedHead, StreamId, index_of};
+use guildhall_protocol::{Class, Head, Index, Numbering, PlacedHead, StreamId};
 
 use super::delays::{Delays, stamp};
 use super::member::Member;
@@ -275,7 +275,7 @@ impl Watcher {
         };
         let (head, row) = (stream.signed_head(), stream.stored_member());
         let numbering = stream.numbering();
-        world.note_saved(number, numbering.position(head.index()));
+        world.note_saved(number, (numbering.position(head.index()), head.position));
         world.note_claims(number, [(numbering.position(head.index()), head.id)]);
         let run = |kind, expect| {
             let mut run = RunBuilder::new(reader, number, kind, expect, self.began);
@@ -308,9 +308,14 @@ impl Watcher {
         let (world, reader) = (&self.member.world, (self.member.user, self.mode));
         let Some(followed) = self.streams.get_mut(&id) else { return };
         followed.is_unread = false;
+        commits.iter().for_each(|commit| followed.numbering.follow(commit));
         let shown = commits.iter().map(|commit| (commit.position(), commit.id()));
         world.note_claims(followed.number, shown.chain([(head.position, head.id)]));
-        let head = Head { stream: id, position: index_of(head.position), id: head.id };
+        let head = Head {
+            position: followed.numbering.jumps().index_of(head.position),
+            stream: id,
+            id: head.id,
+        };
         let (stream, passed) = (followed.number, followed.tail.end()..head.position + 1);
         let screen = followed.screen.as_mut().filter(|_| origin == Origin::FirstScreen);
         if screen.is_some() && self.mode != Mode::Full {

@@ -192,13 +192,15 @@ impl World {
         self.governance[group as usize].read().clone()
     }
 
-    pub fn note_saved(&self, stream: StreamNumber, position: u64) {
-        self.saved[stream as usize].fetch_max(position + 1, Ordering::Relaxed);
+    pub fn note_saved(&self, stream: StreamNumber, (position, index): (u64, u64)) {
+        // A later loss number outranks any length.
+        let first = position - guildhall_protocol::within_loss(position);
+        self.saved[stream as usize].fetch_max(first + index + 1, Ordering::Relaxed);
     }
 
     /// How long a stream is known to be.
     pub fn saved_length(&self, stream: StreamNumber) -> u64 {
-        guildhall_protocol::index_of(self.saved[stream as usize].load(Ordering::Relaxed))
+        guildhall_protocol::within_loss(self.saved[stream as usize].load(Ordering::Relaxed))
     }
 
     /// New connections for the lab itself, from beside the server `home`.

@@ -155,7 +155,7 @@ impl World {
     }
 
     pub fn saved(&self, write: &Write, receipt: &verify::Receipt) -> Answer {
-        self.note_saved(write.stream, receipt.position());
+        self.note_saved(write.stream, (receipt.position(), receipt.header().position));
         self.note_claims(write.stream, [(receipt.position(), receipt.id())]);
         Answer::Saved(translate::receipt(receipt))
     }

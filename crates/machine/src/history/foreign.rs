@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use guildhall_protocol::{Slot, Tip, index_of};
+use guildhall_protocol::{Jumps, Slot, Tip};
 use guildhall_store::{Key, StoreError};
 
 use super::{Archive, BLOCK_SLOTS, Block, Reach, Reader, Stream};
@@ -51,7 +51,8 @@ impl Reader<'_> {
             // One that is still to come may be judged by this very block.
             if let Some(purge) = slot.purge().filter(|purge| *purge < self.stream.size()) {
                 let within = all.get(purge.checked_sub(start)? as usize).cloned();
-                covers(&within.or_else(|| self.slot(purge).ok())?, at).then_some(())?;
+                covers(&within.or_else(|| self.slot(purge).ok())?, at, self.stream.jumps())
+                    .then_some(())?;
             }
             ids.push(tip.append(slot).ok()?.0.id().into());
         }
@@ -60,7 +61,7 @@ impl Reader<'_> {
     }
 }
 
-fn covers(purge: &Slot, index: u64) -> bool {
-    let ranges = purge.entry().map(|entry| entry.content.purged()).unwrap_or_default();
-    ranges.iter().any(|range| (index_of(range.start)..index_of(range.end)).contains(&index))
+fn covers(purge: &Slot, index: u64, jumps: &Jumps) -> bool {
+    let ranges = purge.entry().map(|entry| entry.content.purged(jumps)).unwrap_or_default();
+    ranges.iter().any(|range| range.contains(&index))
 }

@@ -5,8 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use guildhall_protocol::limits::MISSING_RANGES_MAX;
-use guildhall_protocol::{Index, Numbering, Positions, Slot, StreamId, index_of};
+use guildhall_protocol::limits::{JUMP_POSITIONS, MISSING_RANGES_MAX};
+use guildhall_protocol::{Index, Numbering, Positions, Slot, StreamId};
 use guildhall_store::Key;
 
 use super::{BLOCK_SLOTS, ReadError, Reader};
@@ -66,9 +66,9 @@ impl Reader<'_> {
 fn ranges(texts: &[(u64, bool)], most: usize) -> Vec<Positions> {
     let gap = |pair: &[(u64, bool)]| {
         let [(one, is_used), (next, is_next_used)] = [pair[0], pair[1]];
-        let spans_loss = next - one != index_of(next) - index_of(one);
+        let spans_hole = next - one > JUMP_POSITIONS.start;
         match is_used || is_next_used {
-            _ if spans_loss => u64::MAX,
+            _ if spans_hole => u64::MAX,
             true => u64::MAX - 1,
             false => next - one - 1,
         }

@@ -209,7 +209,10 @@ impl<'a> Reader<'a> {
     ) -> Result<(Vec<(u64, Positions)>, u64), ReadError> {
         let (slots, mut purges) = (self.slots(positions.clone(), bytes_max)?, Vec::new());
         for (position, slot) in (positions.start..).zip(slots.encoded().map(stored_slot)) {
-            let ranges = slot.entry().map(|entry| entry.content.purged()).unwrap_or_default();
+            let ranges = slot
+                .entry()
+                .map(|entry| entry.content.purged(self.stream.jumps()))
+                .unwrap_or_default();
             purges.extend(ranges.iter().map(|range| (position, range.clone())));
         }
         Ok((purges, positions.start + slots.count()))

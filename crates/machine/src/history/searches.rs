@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use guildhall_protocol::{Content, Entry, Head, Positions, Slot, Time, decode, index_of};
+use guildhall_protocol::{Content, Entry, Head, Positions, Slot, Time, decode};
 use guildhall_store::Key;
 
 use super::{BLOCK_SLOTS, ReadError, Reader, block_positions, blocks_of};
@@ -56,12 +56,12 @@ impl Reader<'_> {
     /// Where it may lack texts that nobody has purged: those that its losses list, and damaged ones.
     pub fn lacking(&self) -> Result<Vec<Positions>, ReadError> {
         let mut ranges = Vec::from_iter(self.damaged());
-        let after_losses = self.stream.state().settings.losses.iter().map(|it| index_of(*it) + 1);
+        let after_losses = self.stream.state().settings.loss_slots().map(|it| it + 1);
         for index in after_losses.filter(|it| *it < self.stream.size()) {
             if let Some(Entry { content: missing @ Content::Missing { .. }, .. }) =
                 self.slot(index)?.entry()
             {
-                ranges.extend_from_slice(&missing.purged());
+                ranges.extend_from_slice(&missing.purged(self.stream.jumps()));
             }
         }
         Ok(merged(ranges, &BTreeSet::new()))
@@ -122,13 +122,12 @@ impl Reader<'_> {
             for (index, slot) in others.filter_map(|(at, it)| Some((at, decode::<Slot>(it).ok()?)))
             {
                 let content = slot.entry().map(|it| &it.content);
-                let losses = &self.stream.state().settings.losses;
                 if matches!(content, Some(Content::Missing { .. }))
-                    && losses.iter().any(|lost| index_of(*lost) + 1 == index)
+                    && self.stream.state().settings.loss_slots().any(|it| it + 1 == index)
                 {
                     continue;
                 }
-                let purged = content.map(Content::purged).unwrap_or_default();
+                let purged = content.map(|it| it.purged(self.stream.jumps())).unwrap_or_default();
                 let held = purged.iter().map(|it| it.start..it.end.min(size));
                 ranges.extend(held.filter(|it| !it.is_empty()));
             }

@@ -44,6 +44,7 @@ impl Content {
                 | Self::Expire { retention_s: 1.., .. }
                 | Self::Seal { .. }
                 | Self::Loss { .. }
+                | Self::Jump { .. }
                 | Self::Missing { .. }
                 | Self::Upgrade
         )

@@ -1,12 +1,14 @@
 //! Runs of slots: their links, their authors and the reasons for what is withheld.
 
+use std::borrow::Cow;
+
 use super::{Lie, Verifier, ensure};
 use crate::fold::ascending;
 use crate::limits::PAGE_SLOTS_MAX;
 use crate::{
     Claim, Class, CommitId, Content, Counts, Entry, FORMAT_1, FORMAT_VERSION, Hash, Header, Index,
-    Last, Page, PublicKey, Settings, Skip, Skips, Slot, Slots, Span, StreamId, TailMode, Tenure,
-    Tip, Window, decode,
+    Jumps, Last, Page, PublicKey, Settings, Skip, Skips, Slot, Slots, Span, StreamId, TailMode,
+    Tenure, Tip, Window, decode,
 };
 
 /// Checks the signatures of entries' authors.
@@ -75,10 +77,10 @@ impl Commit {
         Some(self.purge_base.saturating_add(self.slot.purge()?))
     }
 
-    /// A loss may lie between a page and its purges.
-    pub(super) fn number_purge(&mut self, numbering: &crate::Numbering) {
+    /// A loss or a jump may lie between it and its purge.
+    pub(super) fn number_purge(&mut self, position_of: impl Fn(Index) -> u64) {
         if let Some(purge) = self.slot.purge() {
-            self.purge_base = numbering.position(Index(purge)) - purge;
+            self.purge_base = position_of(Index(purge)).saturating_sub(purge);
         }
     }
 
@@ -206,11 +208,11 @@ pub(super) fn check_withheld(commits: &[Commit], purges: &[Commit]) -> Result<()
 }
 
 /// Withholds each message among the ascending `commits` that a later one of them purges.
-pub(super) fn apply_purges(commits: &mut [Commit]) {
+pub(super) fn apply_purges(commits: &mut [Commit], jumps: &Jumps) {
     for index in 0..commits.len() {
         let (earlier, purge) = commits.split_at_mut(index);
         let Some(entry) = purge[0].entry() else { continue };
-        for range in entry.content.purged().iter() {
+        for range in entry.content.purged(jumps).iter() {
             let first = earlier.partition_point(|commit| commit.index() < Index(range.start));
             for commit in earlier[first..].iter_mut().take_while(|it| it.index() < Index(range.end))
             {
@@ -225,11 +227,29 @@ pub(super) fn apply_purges(commits: &mut [Commit]) {
     }
 }
 
+/// Holds the slot at `index` to what `jumps` say of it, or adds it to them if it is a later jump.
+fn take_jump(
+    jumps: &mut Cow<'_, Jumps>,
+    tenure: &Tenure,
+    (index, slot): (u64, &Slot),
+) -> Result<(), Lie> {
+    let content = slot.entry().map(|entry| &entry.content);
+    let named = if let Some(&Content::Jump { position }) = content { Some(position) } else { None };
+    if let Some((content, position)) = content.zip(named)
+        && jumps.last().is_none_or(|last| last.index < index)
+    {
+        ensure(jumps.admit(tenure, index, position), Lie::Entry)?;
+        jumps.to_mut().note(content, index);
+    }
+    let listed = jumps.binary_search_by_key(&index, |it| it.index).map(|at| jumps[at].position);
+    ensure(listed.ok() == named, Lie::Settings)
+}
+
 impl Verifier<'_> {
-    /// Moves `tip` past `slots`.
+    /// Moves `tip` past `slots`. `jumps` are the stream's, at least up to there, and take any more.
     pub(super) fn link(
         &self,
-        tip: &mut Tip,
+        (tip, jumps): (&mut Tip, &mut Cow<'_, Jumps>),
         slots: &Slots,
         linked: &mut Linked,
     ) -> Result<(), Lie> {
@@ -247,20 +267,25 @@ impl Verifier<'_> {
             let reached = tip.tenure();
             let (header, hashes) = tip.append_decoded(&slot, Some(encoded))?;
             let tenure = match slot.entry() {
-                Some(entry) => self.chain.tenure_of(&entry.content, reached, header.position),
+                Some(entry) => {
+                    self.chain.tenure_of(&entry.content, reached, (header.position, jumps))
+                }
                 None => self.chain.tenure(reached),
             };
             let tenure = tenure.ok_or(Lie::Tenure)?;
             linked.is_beyond |= slot.entry().is_some_and(Entry::is_critical);
+            if !linked.is_beyond {
+                take_jump(jumps, tenure, (header.position, &slot))?;
+            }
             if let (Some(entry), Some(hashes), false) = (slot.entry(), hashes, linked.is_beyond) {
-                self.check_entry(entry, &header, tenure)?;
+                self.check_entry(entry, &header, (tenure, jumps))?;
                 let mut claims = entry.author_claims(&hashes);
                 linked.claims.extend(claims.next());
                 linked.claims.extend(claims.filter(|claim| linked.certified.insert(*claim)));
             }
             let settings_root = tip.roots().settings;
-            let position = tenure.position(header.position);
-            let (id, purge_base) = (tip.previous(), tenure.position(0));
+            let (id, position) = (tip.previous(), jumps.position(tenure, header.position));
+            let purge_base = position.saturating_sub(header.position);
             linked.commits.push(Commit {
                 id,
                 position,
@@ -274,7 +299,12 @@ impl Verifier<'_> {
         Ok(())
     }
 
-    fn check_entry(&self, entry: &Entry, header: &Header, tenure: &Tenure) -> Result<(), Lie> {
+    fn check_entry(
+        &self,
+        entry: &Entry,
+        header: &Header,
+        (tenure, jumps): (&Tenure, &Jumps),
+    ) -> Result<(), Lie> {
         let is_known = (FORMAT_1..=FORMAT_VERSION).contains(&entry.version);
         ensure(is_known, crate::DecodeError::Version(entry.version).into())?;
         let group = self.chain.group();
@@ -285,7 +315,7 @@ impl Verifier<'_> {
                     && (header.stream == group.stream() || header.stream == entry.circle(group))
             }
             Content::Purge { ranges } | Content::Missing { ranges } => {
-                ascending(ranges) && ascending(&entry.content.purged())
+                ascending(ranges) && ascending(&entry.content.purged(jumps))
             }
             Content::Loss { owner, .. } => {
                 owner.is_none_or(|it| it.user == tenure.owner && header.stream == group.stream())
@@ -315,11 +345,11 @@ impl Verifier<'_> {
     /// Links `span` to `head`. Returns its commits, and adds their signatures to `claims`.
     pub(super) fn span(
         &self,
-        head: &Tip,
+        (head, jumps): (&Tip, &Jumps),
         page @ (span, ..): (&Span, &Skips, Window),
         claims: &mut Vec<Claim>,
     ) -> Result<Vec<Commit>, Lie> {
-        let (tip, commits) = self.walk(head.stream(), page, claims)?;
+        let (tip, commits) = self.walk((head.stream(), jumps), page, claims)?;
         ensure(head.tree().descends_from(tip.tree().clone(), &span.closing), Lie::Head)?;
         check_understood(&commits).map(|()| commits)
     }
@@ -327,18 +357,18 @@ impl Verifier<'_> {
     /// The tip after `span` and its commits, which nothing vouches for yet.
     pub(super) fn walk(
         &self,
-        stream: StreamId,
+        (stream, jumps): (StreamId, &Jumps),
         (span, skips, window): (&Span, &Skips, Window),
         claims: &mut Vec<Claim>,
     ) -> Result<(Tip, Vec<Commit>), Lie> {
         let mut tip = Tip::open(self.chain.group(), stream, &span.opening)?;
-        let mut linked = Linked::default();
+        let (mut linked, mut jumps) = (Linked::default(), Cow::Borrowed(jumps));
         let may_rise = |before: Counts, after: Counts| {
             window.skips_purges() && after.less_purges() == before.less_purges()
         };
         for run in span.runs(skips) {
             let (slots, skip) = run?;
-            self.link(&mut tip, &slots, &mut linked)?;
+            self.link((&mut tip, &mut jumps), &slots, &mut linked)?;
             skip.map(|skip| linked.pass(&mut tip, &skip, may_rise)).transpose()?;
         }
         claims.append(&mut linked.claims);
@@ -348,7 +378,7 @@ impl Verifier<'_> {
     /// As [`Self::span`], for a span of one slot.
     pub(super) fn single(
         &self,
-        head: &Tip,
+        head: (&Tip, &Jumps),
         span: &Span,
         claims: &mut Vec<Claim>,
     ) -> Result<Commit, Lie> {
@@ -366,7 +396,8 @@ impl Verifier<'_> {
         claims: &mut Vec<Claim>,
     ) -> Result<Vec<Commit>, Lie> {
         ensure(page.purges.len() <= commits.len(), Lie::Shape)?;
-        let purges = page.purges.iter().map(|span| self.single(head, span, claims));
+        let purges =
+            page.purges.iter().map(|span| self.single((head, &settings.jumps), span, claims));
         let mut purges = purges.collect::<Result<Vec<_>, _>>()?;
         purges.sort_unstable_by_key(Commit::index);
         check_withheld(commits, &purges)?;

@@ -97,7 +97,7 @@ impl VerifiedStream {
         &self.numbering
     }
 
-    /// From the reader's floor to the head. It may span positions that are lost.
+    /// From the reader's floor to the head. It may span holes.
     pub fn readable(&self) -> Positions {
         self.numbering.position(Index(self.member.floor))
             ..self.numbering.position(Index(self.tip.size()))
@@ -263,8 +263,11 @@ impl Verifier<'_> {
             let mut purges = Vec::new();
             if let Some(page) = &part.page {
                 if part.head.is_some() {
-                    stream.page =
-                        self.span(&stream.tip, (&page.span, &page.skips, window), &mut claims)?;
+                    stream.page = self.span(
+                        (&stream.tip, &stream.settings.jumps),
+                        (&page.span, &page.skips, window),
+                        &mut claims,
+                    )?;
                 }
                 purges = self.justify(
                     (&stream.tip, &stream.settings),
@@ -273,7 +276,9 @@ impl Verifier<'_> {
                 )?;
                 Hindsight::default().check_page(self.chain, &stream)?;
                 self.check_page_against_state(ask, &stream)?;
-                stream.page.iter_mut().for_each(|commit| commit.number_purge(&stream.numbering));
+                stream.page.iter_mut().for_each(|commit| {
+                    commit.number_purge(|index| stream.numbering.position(index))
+                });
                 weight += page.weight();
             }
             if part.page.is_some() || weight < SNAPSHOT_PAGES_WEIGHT {
@@ -313,7 +318,11 @@ impl Verifier<'_> {
         }
         let page =
             part.page.as_ref().filter(|page| page.span.closing.is_empty()).ok_or(Lie::Head)?;
-        let (tip, commits) = self.walk(head.stream, (&page.span, &page.skips, window), claims)?;
+        let (tip, commits) = self.walk(
+            (head.stream, &part.settings.jumps),
+            (&page.span, &page.skips, window),
+            claims,
+        )?;
         let header = *commits.last().ok_or(Lie::Head)?.header();
         check(&header)?;
         check_understood(&commits).map(|()| (header, tip, commits))
@@ -395,7 +404,7 @@ impl Verifier<'_> {
             }
             let side = match stream.settings.seal {
                 Some(seal) => header.position.cmp(&seal),
-                None if commit.position() < self.chain.current().position(0) => Ordering::Less,
+                None if commit.position() < self.chain.current().first_position() => Ordering::Less,
                 None => Ordering::Greater,
             };
             // The last tenure begins just after the seal, or with the loss slot.
@@ -415,8 +424,8 @@ impl Verifier<'_> {
         claims: &mut Vec<Claim>,
     ) -> Result<Option<Commit>, Lie> {
         let tenure = self.chain.current().number;
-        let seal =
-            part.seal.as_ref().map(|span| self.single(&stream.tip, span, claims)).transpose()?;
+        let head = (&stream.tip, &stream.settings.jumps);
+        let seal = part.seal.as_ref().map(|span| self.single(head, span, claims)).transpose()?;
         let right = match seal.as_ref().map(Commit::header) {
             Some(header) => header.class == Class::Seal && header.next_tenure() == tenure,
             None => {

@@ -3,7 +3,7 @@
 use super::{Lie, Verifier, ensure};
 use crate::{
     Addressed, Ask, Chain, Claim, CommitId, Content, Hash, Head, Header, Overload, Refusal, Signed,
-    Statement, Submit, Tagged, Time, Verdict,
+    Statement, Submit, Tagged, Time, Verdict, within_loss,
 };
 
 /// A statement that was kept, if the tenure that it names signed it. That may have been under an
@@ -111,9 +111,10 @@ impl Verifier<'_> {
         signed: &Signed<Statement>,
     ) -> Result<VerifiedVerdicts, Lie> {
         let statement = self.answer(submit.digest(), signed)?;
-        ensure(statement.verdicts.len() == submit.entries.len(), Lie::Shape)?;
-        let result = |(Addressed { stream, entry }, verdict): (&Addressed, &Verdict)| match verdict
-        {
+        let (verdicts, offsets) = Verdict::split_offsets(statement.verdicts);
+        let counts = [verdicts.len(), offsets.map_or(verdicts.len(), <[_]>::len)];
+        ensure(counts == [submit.entries.len(); 2], Lie::Shape)?;
+        let result = |(at, Addressed { stream, entry }): (usize, &Addressed)| match &verdicts[at] {
             Verdict::Committed(header) => {
                 // A withheld slot can name any entry hash. The class and the author then say what
                 // the slot counts as, and who may retract it.
@@ -122,12 +123,15 @@ impl Verifier<'_> {
                 let named = (header.stream, header.entry, header.class, header.author);
                 ensure(named == sent, Lie::Receipt)?;
                 ensure(!header.is_blank() || entry.content == Content::Decline, Lie::Receipt)?;
-                Ok(Ok(Receipt(*header, self.chain.position(header).ok_or(Lie::Receipt)?)))
+                let first = self.chain.tenure(header.tenure).ok_or(Lie::Receipt)?.first_position();
+                let within = header.position.saturating_add(offsets.map_or(0, |it| it[at]));
+                ensure(within_loss(within) == within, Lie::Receipt)?;
+                Ok(Ok(Receipt(*header, first + within)))
             }
             Verdict::Refused(refusal) => Ok(Err(*refusal)),
             _ => Err(Lie::Shape),
         };
-        let results = submit.entries.iter().zip(statement.verdicts).map(result);
+        let results = submit.entries.iter().enumerate().map(result);
         Ok(VerifiedVerdicts { time: statement.time, results: results.collect::<Result<_, _>>()? })
     }
 

@@ -1,11 +1,12 @@
 //! Following a stream from a verified head, with no gap.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use super::commits::{Linked, apply_purges, check_withheld};
 use super::statement::statement_claim;
 use super::{Commit, Hindsight, Lie, VerifiedStream, Verifier, check_statement, ensure};
-use crate::{Class, Due, Head, Settings, Step, Tagged, TailFrame, TailMode, Time, Tip};
+use crate::{Class, Due, Head, Numbering, Settings, Step, Tagged, TailFrame, TailMode, Time, Tip};
 
 /// A reader's place in one stream's tail.
 #[derive(Clone, Debug)]
@@ -13,6 +14,7 @@ pub struct Follower {
     mode: TailMode,
     tip: Tip,
     settings: Arc<Settings>,
+    numbering: Arc<Numbering>,
 }
 
 /// A tail frame whose statement the tenure that it names has signed.
@@ -78,7 +80,8 @@ impl TailUpdate {
 impl Follower {
     /// Starts after the head of a snapshot.
     pub fn new(stream: &VerifiedStream, mode: TailMode) -> Self {
-        Self { mode, tip: stream.tip().clone(), settings: stream.settings().clone() }
+        let (tip, settings) = (stream.tip().clone(), stream.settings().clone());
+        Self { mode, tip, settings, numbering: Arc::new(stream.numbering().clone()) }
     }
 
     /// The last verified commit.
@@ -94,6 +97,11 @@ impl Follower {
     /// The settings after it.
     pub fn settings(&self) -> &Arc<Settings> {
         &self.settings
+    }
+
+    /// The position of each index up to it.
+    pub fn numbering(&self) -> &Arc<Numbering> {
+        &self.numbering
     }
 
     /// Checks the stream's next frame and moves past it. An error leaves the follower as it was.
@@ -124,7 +132,10 @@ impl Follower {
         verifier.warrant(due, &linked.commits, &frame.0.warrants, &mut linked.claims)?;
         ensure(verifier.authors.check(&linked.claims), Lie::Author)?;
         // A relay may join frames, so what a frame withholds is made to follow from its head.
-        apply_purges(&mut linked.commits);
+        apply_purges(&mut linked.commits, &next.settings.jumps);
+        for commit in linked.commits.iter_mut().filter(|it| it.slot().purge().is_some()) {
+            commit.number_purge(|index| next.numbering.position(index));
+        }
         if self.mode == TailMode::Heads {
             // A relay could deliver a message here and skip its purge.
             linked.commits.retain(|commit| commit.header().class != Class::Message);
@@ -145,7 +156,8 @@ impl Follower {
         match step {
             Step::Slots(slots) => {
                 let first = linked.commits.len();
-                verifier.link(&mut self.tip, slots, linked)?;
+                let mut jumps = Cow::Borrowed(&settings.jumps);
+                verifier.link((&mut self.tip, &mut jumps), slots, linked)?;
                 for commit in linked.commits[first..].iter().filter(|_| !linked.is_beyond) {
                     tenure = commit.header().tenure;
                     commit.check_expiry(&self.settings)?;
@@ -156,6 +168,8 @@ impl Follower {
                     if let Some(after) = after {
                         // Nothing is proven yet, and each change copies the settings.
                         ensure(after.within_limits(), Lie::Settings)?;
+                        let by = verifier.chain.tenure(tenure).ok_or(Lie::Tenure)?;
+                        self.numbering = Arc::new(Numbering::new(&after, by));
                         self.settings = Arc::new(after);
                     }
                 }

@@ -85,7 +85,12 @@ impl Stream {
 
     /// The slot at `position` as a reader may have it.
     pub fn served(&self, position: u64) -> Slot {
-        let covers = |slot: &Slot| slot.entry().is_some_and(|entry| entry.content.purges(position));
+        // Under a loss number, cases withhold for themselves.
+        let is_covered = |range: &Positions| {
+            loss_of(range.start) == 0 && self.state().jumps().indexes_of(range).contains(&position)
+        };
+        let covers =
+            |slot: &Slot| slot.entry().is_some_and(|it| it.content.named().iter().any(is_covered));
         let purge = self.slots.iter().position(covers);
         let withheld = purge.and_then(|purge| self.withheld(position, purge as u64));
         let stripped = || {
@@ -305,7 +310,10 @@ impl Authority {
     pub fn commit(&mut self, id: StreamId, entry: Entry) -> Result<Header, Refusal> {
         let mut stream = self.stream_or_empty(id);
         let mut ledger = Ledger::restore(stream.tip().clone(), stream.state().clone()).unwrap();
-        let cited = entry.content.cites().and_then(|at| stream.slots.get(at as usize));
+        let cited = entry
+            .content
+            .cites(stream.state().jumps())
+            .and_then(|at| stream.slots.get(at as usize));
         let hashes = entry.hashes(self.group(), id);
         let outcome = ledger.commit(&self.chain, entry, &hashes, self.time, cited.map(Slot::facts));
         let Ok((slot, header)) = outcome else {

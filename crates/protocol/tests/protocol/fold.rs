@@ -197,9 +197,9 @@ pub fn audit(group: &Authority, stream: &Stream) -> Result<Tip, ReplayError> {
     let mut owed = Owed::default();
     for position in 0..stream.size() {
         let slot = stream.served(position);
-        let cited = slot.entry().and_then(|entry| entry.content.cites());
+        let cited = slot.entry().and_then(|entry| entry.content.cites(ledger.state().jumps()));
         ledger.replay(&group.chain, &slot, cited.map(|at| stream.served(at).facts()))?;
-        owed.read(position, &slot)?;
+        owed.read(position, &slot, ledger.state().jumps())?;
     }
     owed.settled().map(|()| ledger.tip().clone())
 }

@@ -91,7 +91,9 @@ pub fn replay(chain: &Chain, bytes: &[u8]) {
         let named = Slot::purge_of(encoded);
         let Ok(slot) = slot else { return };
         assert_eq!(named.is_some(), slot.entry().is_none());
-        let cited = slot.entry().and_then(|entry| facts.get(entry.content.cites()? as usize));
+        let cited = slot
+            .entry()
+            .and_then(|entry| facts.get(entry.content.cites(ledger.state().jumps())? as usize));
         // Committing first gets past changes that a mutation left stale.
         if let Slot::Full { time, entry, .. } = &slot {
             let (mut writer, tip) = (ledger.clone(), ledger.tip());
@@ -107,7 +109,7 @@ pub fn replay(chain: &Chain, bytes: &[u8]) {
         } else if ledger.replay(chain, &slot, None).is_err() {
             return;
         }
-        let _ = owed.read(facts.len() as u64, &slot);
+        let _ = owed.read(facts.len() as u64, &slot, ledger.state().jumps());
         facts.push(slot.facts());
     }
     let _ = owed.settled();

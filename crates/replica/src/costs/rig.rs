@@ -211,7 +211,7 @@ impl Rig {
     fn send(&mut self, entries: Vec<(StreamId, Entry)>) -> Vec<Written> {
         let write = |(stream, entry): (StreamId, Entry)| Write {
             hashes: entry.hashes(self.id.group, stream),
-            cited: entry.content.cites().map(|position| self.slot(stream, position).facts()),
+            cited: entry.content.cited().map(|position| self.slot(stream, position).facts()),
             addressed: Addressed { stream, entry },
         };
         let writes = entries.into_iter().map(write).collect();

@@ -106,15 +106,15 @@ async fn free_room(copier: &CatchUp, outline: &Outline) -> Result<(), CopyError>
     for (tenure, head) in outline.streams() {
         let base = copier.sink.base(tenure, head, outline.time);
         let Some(mut stream) = base.filter(|it| it.size() >= BLOCK_SLOTS) else { continue };
-        let mut rest = stream.size()..head.position + 1;
+        let (mut rest, mut jumps) = (stream.size()..head.position + 1, stream.jumps().clone());
         while let Some(((run, _), next)) =
             copier.fetch(tenure.id, head.stream, rest.clone()).await?
         {
             let foresee = move || {
-                stream.foresee_purges(run.start, &run.slots);
-                stream
+                stream.foresee_purges(run.start, &run.slots, &mut jumps);
+                (stream, jumps)
             };
-            (stream, rest.start) = (copier.threads.bulk(foresee).await, next);
+            ((stream, jumps), rest.start) = (copier.threads.bulk(foresee).await, next);
         }
         if stream.has_purges() {
             shrink(vec![stream]).await?;

@@ -72,7 +72,7 @@ impl Source {
         let group = self.group();
         let new = || (Stream::new([0; 16], group, id, 0), Vec::new());
         let (stream, slots) = self.streams.entry(id).or_insert_with(new);
-        let cited = entry.content.cites().and_then(|at| Some(slots.get(at as usize)?.facts()));
+        let cited = entry.content.cited().and_then(|at| Some(slots.get(at as usize)?.facts()));
         let (hashes, before) = (entry.hashes(group, id), *stream.tip().roots());
         let Ok(header) = stream.commit(&self.chain, entry.clone(), &hashes, self.time, cited)
         else {

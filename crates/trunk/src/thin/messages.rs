@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use guildhall_protocol::{
-    Hash, Last, Page, Positions, Skip, Skips, Slot, Slots, Tag, decode, hash,
+    Hash, Jumps, Last, Page, Positions, Skip, Skips, Slot, Slots, Tag, decode, hash,
 };
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -203,10 +203,10 @@ impl Messages {
     }
 
     /// Keeps a page of messages that came under `head`, if it adjoins the rest or ends the stream.
-    pub fn take_page(&mut self, page: &Page, is_forwards: bool, head: u64) {
+    pub fn take_page(&mut self, page: &Page, is_forwards: bool, head: u64, jumps: &Jumps) {
         let positions = page.positions();
         if positions.start > self.held.end && positions.end > head {
-            self.follow(positions.end..positions.end, []);
+            self.follow(positions.end..positions.end, [], jumps);
         }
         let Positions { start, end } = self.held;
         if positions.end < start || end < positions.start {
@@ -234,7 +234,7 @@ impl Messages {
             let skips = std::mem::take(&mut self.skips);
             *self = Self { held, purges_from, last_purge, skips, ..Self::default() };
         }
-        self.follow(positions, page.slots());
+        self.follow(positions, page.slots(), jumps);
     }
 
     /// Goes on over `positions`, given at least those of their slots that are not skippable. What
@@ -243,6 +243,7 @@ impl Messages {
         &mut self,
         Positions { start, end }: Positions,
         slots: impl IntoIterator<Item = (u64, &'a [u8])>,
+        jumps: &Jumps,
     ) {
         if start > self.held.end {
             *self = Self::default();
@@ -253,7 +254,7 @@ impl Messages {
         for (position, slot) in slots {
             if new.contains(&position) {
                 self.insert(position, slot);
-                self.apply_purge(position, slot);
+                self.apply_purge(position, slot, jumps);
             }
         }
         while self.slots.len() > self.slots_wanted.max(SLOTS_MIN) || self.size_bytes() > BYTES_MAX {
@@ -272,10 +273,14 @@ impl Messages {
         }
     }
 
-    fn apply_purge(&mut self, position: u64, encoded: &[u8]) -> Option<()> {
+    fn apply_purge(&mut self, position: u64, encoded: &[u8], jumps: &Jumps) -> Option<()> {
         let slot = Slot::plain_time(encoded).is_none().then(|| decode::<Slot>(encoded).ok())??;
-        for range in slot.entry()?.content.purged().iter().filter(|range| !range.is_empty()) {
+        for range in slot.entry()?.content.purged(jumps).iter().filter(|range| !range.is_empty()) {
             self.last_purge = position;
+            if range.end > position {
+                // It follows a jump that `jumps` lack, and may cover anything.
+                self.drop_before(position + 1);
+            }
             for (&position, slot) in self.slots.clone().range(range.clone()) {
                 if Slot::message_time(slot).is_some() {
                     self.remove(position);
@@ -366,11 +371,25 @@ mod tests {
         let kinds = (0..1000).map(|position| if position % 10 == 5 { 0 } else { 3 });
         let slots = Vec::from_iter(kinds.zip(0..).map(|(kind, position)| slot(kind, position)));
         let mut kept = Messages::default();
-        kept.take_page(&page(&slots[..990], 505..990, false), false, 989);
+        kept.take_page(&page(&slots[..990], 505..990, false), false, 989, Jumps::NONE);
         let mut thin = page(&slots, 515..1000, false);
         kept.held().cut(&mut thin);
         let skips = Vec::from_iter(thin.skips.packed().map(|(positions, _)| positions));
         assert_eq!((thin.span.slots.count(), skips), (2, vec![986..995, 996..999]));
+    }
+
+    #[test]
+    fn a_purge_after_a_jump_takes_its_text_whether_or_not_the_jump_is_known() {
+        const FAR: u64 = 1 << 29;
+        let mut slots = Vec::from_iter((0..10).map(|at| slot(0, at)));
+        slots.push(slot(2, FAR + 8));
+        let encoded = Vec::from_iter(slots.iter().map(encode));
+        let known = Jumps::from_iter([guildhall_protocol::Jump { index: 2, position: FAR + 2 }]);
+        for (jumps, left) in [(&known, vec![0, 1, 2, 3, 4, 8, 9, 10]), (Jumps::NONE, vec![])] {
+            let mut kept = Messages::default();
+            kept.follow(0..11, (0..).zip(encoded.iter().map(|it| &it[..])), jumps);
+            assert_eq!(Vec::from_iter(kept.slots.keys().copied()), left);
+        }
     }
 
     proptest! {
@@ -395,11 +414,11 @@ mod tests {
                     let is_filled = kept.splice(&mut thin, &left_out).is_some() && thin == whole;
                     // A request names what was held before it left, so its answer is never older.
                     prop_assert!(is_filled || size < kept.held.end);
-                    kept.take_page(&whole, is_forwards, size - 1);
+                    kept.take_page(&whole, is_forwards, size - 1, Jumps::NONE);
 
                     let from = kept.end().filter(|_| batch > 0).unwrap_or(fed).min(fed);
                     fed = (fed + batch).min(400);
-                    kept.follow(from..fed, (from..fed).map(|at| (at, &encoded[at as usize][..])));
+                    kept.follow(from..fed, (from..fed).map(|at| (at, &encoded[at as usize][..])), Jumps::NONE);
                     let seen = &slots[..kept.held.end as usize];
                     prop_assert!(kept.slots.keys().all(|at| served(seen, *at).entry().is_some()));
                 }

@@ -5,7 +5,7 @@
 // doubles nothing.
 
 import { LIMITS } from "../../rules/limits.js";
-import { indexOf } from "../../rules/positions.js";
+import { newest } from "../../rules/window.js";
 import type { Receipt } from "../../verify/statement.js";
 import type { Refusal } from "../../wire/frames.js";
 import { LostRemovals, OverQuota, Unreachable } from "../errors.js";
@@ -110,13 +110,16 @@ export class Courier {
     }
     for (const [at, result] of results.entries()) {
       if (typeof result === "string") await this.noteRefusal(batch[at] as Item, result, breaks);
-      else this.parts.spotChecks?.noteReceipt({ ...result, position: indexOf(result.position) });
+      else this.parts.spotChecks?.noteReceipt({ ...result, position: result.index });
     }
     await this.parts.erasures.notePurged(entries, results);
     return results.filter((result) => typeof result !== "string");
   }
 
   private async noteRefusal(item: Item, refusal: Refusal, breaks: number): Promise<void> {
+    // It may span a jump that is news.
+    if (refusal === "NoSuchTarget" && item.addressed?.entry.content.kind === "Purge")
+      await this.parts.reader.read(item.stream, newest(0), never()).catch(() => {});
     const [{ record }, step] = [this.parts.requester, afterRefusal(refusal, isStale(this.parts, item, refusal))];
     if (step === "Renew") {
       await sign(this.parts, item, deadlineOf(item), breaks);

@@ -1,7 +1,7 @@
 // Signing a write for its stream as that is now.
 
 import { authorHash, circleOf, entryDigest, saltNotBefore, takesTurn, tightensHistory } from "../../rules/entry.js";
-import { positionIn } from "../../rules/positions.js";
+import { firstPosition } from "../../rules/positions.js";
 import { newest } from "../../rules/window.js";
 import type { Addressed, Entry } from "../../wire/entries.js";
 import type { Refusal } from "../../wire/frames.js";
@@ -18,7 +18,7 @@ import { never } from "../timing.js";
 export function headPosition({ reader, requester }: GroupParts, stream: Hash): bigint {
   const head = reader.heads.get(stream);
   const tenure = head && requester.chain?.tenures[head.tenure];
-  return tenure ? positionIn(tenure, head.position) : 0n;
+  return tenure ? requester.losses.positionOf(tenure, head) : 0n;
 }
 
 export async function sign(parts: GroupParts, item: Item, deadline: number, breaks: number): Promise<void> {
@@ -69,12 +69,12 @@ async function fit(parts: GroupParts, stream: Hash, entry: Entry): Promise<Entry
   const { requester, reader } = parts;
   const [{ chain, record }, numbering] = [requester, requester.losses.numbering(stream)];
   // An older numbering knows nothing of the latest positions.
-  const hasLoss = chain !== null && numbering.base > 0n && numbering.base === positionIn(chain.current, 0n);
+  const hasHoles = chain !== null && !numbering.isPlain && numbering.base === firstPosition(chain.current);
   let [{ content, salt }, turn] = [entry, mayNameEpoch(entry.content) ? (chain?.epoch ?? 0) : null];
-  if (content.kind === "Purge" && hasLoss) {
+  if (content.kind === "Purge" && hasHoles) {
     content = { kind: "Purge", ranges: await survivors(parts, stream, content.ranges) };
     if (content.ranges.length === 0) return { kind: "Lost" };
-  } else if (content.kind === "Retract" && hasLoss && !numbering.has(content.position)) {
+  } else if (content.kind === "Retract" && hasHoles && !numbering.has(content.position)) {
     const position = record.retractedBy(entry)?.landings.find((it) => numbering.has(it.position))?.position;
     if (position === undefined) return { kind: "Lost" };
     content = { ...content, position };
@@ -102,7 +102,7 @@ export function isStale(parts: GroupParts, { addressed, landings }: Item, refusa
   if (refusal === "WrongKey")
     return landings.length > 0 && signed(parts, stream, entry).entry.signature !== entry.signature;
   const [{ content }, numbering] = [entry, losses.numbering(stream)];
-  if (refusal !== "NoSuchTarget" || numbering.base === 0n) return false;
+  if (refusal !== "NoSuchTarget" || numbering.isPlain) return false;
   if (content.kind !== "Purge") return content.kind === "Retract" && !numbering.has(content.position);
   return !isSameContent(content, { ...content, ranges: content.ranges.flatMap((range) => numbering.survivors(range)) });
 }

@@ -171,7 +171,7 @@ export class Counter {
   private async count(stream: Hash): Promise<void> {
     const [{ group, board }, tally] = [this, this.streams.get(stream)];
     if (!tally || board.signal.aborted) return;
-    const [{ numbering, storedMember }, { tip, settings }] = [tally.view, tally.state];
+    const [{ storedMember }, { tip, settings, numbering }] = [tally.view, tally.state];
     // No commit of a channel is the user's admission.
     const admitted = isChannel(stream) ? larger(storedMember.floor - 1n, 0n) : storedMember.joined;
     const names = markerNames(stream, numbering);

@@ -20,8 +20,10 @@ function alias(stream: Hash, tag: number): string {
 }
 
 export const lastOwn = (stream: Hash): string => alias(stream, 1);
-const lossNumbers = (numbering: Numbering) =>
-  numbering.survivors({ start: 0n, end: NO_END }).map(({ start }) => lossOf(start));
+/** Where the positions before `end` end, for each loss number. */
+const runEnds = (numbering: Numbering, end: bigint) =>
+  new Map(numbering.survivors({ start: 0n, end }).map((it) => [lossOf(it.start), it.end]));
+const lossNumbers = (numbering: Numbering) => [...runEnds(numbering, NO_END).keys()];
 
 export function nextOf(markers: readonly Marker[], name: string): bigint {
   return markers.find(({ stream }) => stream === name)?.next ?? 0n;
@@ -37,8 +39,8 @@ export function markerNames(stream: Hash, numbering: Numbering): string[] {
  * it, so after a loss each run of positions has a marker too.
  */
 export function marking(stream: Hash, numbering: Numbering, position: Position, time: number): Marker[] {
-  const runs = numbering.base > 0n ? numbering.survivors({ start: 0n, end: position + 1n }).slice(-RUNS_MARKED) : [];
-  const ofRuns = runs.map(({ start, end }) => ({ stream: alias(stream, lossOf(start) + 2), next: end, time }));
+  const runs = numbering.base > 0n ? [...runEnds(numbering, position + 1n)].slice(-RUNS_MARKED) : [];
+  const ofRuns = runs.map(([loss, end]) => ({ stream: alias(stream, loss + 2), next: end, time }));
   return [{ stream: prefixOf(stream), next: position + 1n, time }, ...ofRuns];
 }
 

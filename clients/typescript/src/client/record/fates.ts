@@ -1,6 +1,6 @@
 // Which of the record's writes the declared losses have left.
 
-import { type Numbering, positionIn } from "../../rules/positions.js";
+import { firstPosition, type Numbering } from "../../rules/positions.js";
 import type { Chain } from "../../verify/chain.js";
 import type { Addressed } from "../../wire/entries.js";
 import type { Position } from "../../wire/numbers.js";
@@ -42,7 +42,7 @@ export class Fates {
     const { chain, losses } = this.sight;
     if (!chain || chain.continues(record)) return "Kept";
     const numbering = losses.numbering(stream);
-    const survives = numbering.base === positionIn(chain.current, 0n) ? numbering.has(position) : null;
+    const survives = numbering.base === firstPosition(chain.current) ? numbering.has(position) : null;
     const since = chain.tenures.slice(chain.tenures.findIndex((it) => it.record === record) + 1);
     return fateOf(
       chain.has(record),

@@ -2,8 +2,7 @@
 
 import { authorHash, classOf } from "../../rules/entry.js";
 import { isAuthorsText } from "../../rules/moderation.js";
-import { indexOf } from "../../rules/positions.js";
-import { isStripped, singlesOut } from "../../rules/text.js";
+import { isStripped, singles } from "../../rules/text.js";
 import type { Chain } from "../../verify/chain.js";
 import type { Commit } from "../../verify/slots.js";
 import type { Snapshot } from "../../verify/snapshot.js";
@@ -115,7 +114,7 @@ export function notePurge(record: WriteRecord, stream: Hash, purge: Content): vo
   withdrawWhere(
     record,
     stream,
-    (at, { kind }) => purges(purge, at) && (kind === "Message" || singlesOut(purge, indexOf(at))),
+    (at, { kind }) => purges(purge, at) && (kind === "Message" || singles(purge).includes(at)),
   );
 }
 

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use guildhall_protocol::limits::DEADLINE_S_MAX;
 use guildhall_protocol::{
-    Chain, Counter, Due, Entry, Facts, Hash, JOB_ROWS, Ledger, Move, Owed, Refusal, ReplayError,
-    Slot, Slots, Time, Tip, Warrants, decode,
+    Chain, Counter, Due, Entry, Facts, Hash, JOB_ROWS, Jumps, Ledger, Move, Owed, Refusal,
+    ReplayError, Slot, Slots, Time, Tip, Warrants, decode,
 };
 
 use super::{Stream, entry_hash, note_purge};
@@ -89,11 +89,11 @@ impl Stream {
         let basis = (chain, group.map(|it| &it.ledger));
         self.ledger.unsettle(parallel::join, counter);
         for piece in by_block(self.size(), slots) {
-            let mut read = |owed: &mut Owed, position, encoded: &[u8]| {
+            let mut read = |owed: &mut Owed, jumps: &Jumps, position, encoded: &[u8]| {
                 let slot: Slot = decode(encoded).or(Err(ImportError::Malformed))?;
-                owed.read(position, &slot)?;
+                owed.read(position, &slot, jumps)?;
                 slot.entry().map(&mut each);
-                let facts = slot.entry().and_then(|entry| cited.get(&entry.content.cites()?));
+                let facts = slot.entry().and_then(|entry| cited.get(&entry.content.cites(jumps)?));
                 Ok((facts.copied(), slot))
             };
             let opening = self.tip().opening();
@@ -104,7 +104,12 @@ impl Stream {
             }
             let mut offset = 0;
             for encoded in piece.encoded() {
-                let (facts, slot) = read(&mut self.owed, self.ledger.tip().size(), encoded)?;
+                let (facts, slot) = read(
+                    &mut self.owed,
+                    self.ledger.state().jumps(),
+                    self.ledger.tip().size(),
+                    encoded,
+                )?;
                 check_line(&self.warrants, self.shared_warrants(), &slot)?;
                 if refuses_repeats && is_sources(chain, self.tip()) {
                     check_first(&self.retries, &slot, self.tip())?;
@@ -129,7 +134,12 @@ impl Stream {
         block: Block,
         link: &BlockLink,
         (now, refuses_repeats): (Time, bool),
-        mut read: impl FnMut(&mut Owed, u64, &[u8]) -> Result<(Option<Facts>, Slot), ImportError>,
+        mut read: impl FnMut(
+            &mut Owed,
+            &Jumps,
+            u64,
+            &[u8],
+        ) -> Result<(Option<Facts>, Slot), ImportError>,
     ) -> Result<(), ImportError> {
         let end = Tip::open(self.tip().group(), self.tip().stream(), &link.to);
         let end = end.map_err(ReplayError::from)?;
@@ -146,7 +156,7 @@ impl Stream {
                 refold.message(author)?;
                 continue;
             }
-            let (facts, slot) = read(&mut self.owed, position, encoded)?;
+            let (facts, slot) = read(&mut self.owed, refold.jumps(), position, encoded)?;
             awaits_purge |= Slot::purge_of(encoded).is_some_and(|purge| purge < end.size());
             check_line(&self.warrants, due, &slot)?;
             refold.slot(&slot, facts)?;
@@ -155,7 +165,7 @@ impl Stream {
             self.retries
                 .note(&slot, position, now, || hashed.unwrap_or_else(|| entry_hash(&slot, &end)));
             slot.entry().inspect(|entry| self.warrants.note(entry, position));
-            note_purge(&slot, position, &mut self.purges, &mut self.expired);
+            note_purge(&slot, (position, refold.jumps()), &mut self.purges, &mut self.expired);
         }
         refold.finish(end)?;
         self.purges.strip(self.ledger.take_stripped());

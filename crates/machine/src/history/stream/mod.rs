@@ -10,9 +10,9 @@ use std::sync::{Arc, OnceLock};
 
 use guildhall_protocol::limits::DEADLINE_S_MAX;
 use guildhall_protocol::{
-    Chain, Content, Entry, EntryHashes, Facts, GroupId, Hash, Header, Ledger, LinkFault, Numbering,
-    Owed, Page, Positions, Refusal, Role, Settings, Slot, Slots, State, StreamId, Time, Tip,
-    Warrants, Window, index_of,
+    Chain, Content, Entry, EntryHashes, Facts, GroupId, Hash, Header, Jumps, Ledger, LinkFault,
+    Numbering, Owed, Page, Positions, Refusal, Role, Settings, Slot, Slots, State, StreamId, Time,
+    Tip, Warrants, Window,
 };
 use guildhall_store::{Key, Space};
 use imbl::OrdMap;
@@ -131,6 +131,15 @@ impl Stream {
         self.ledger.state()
     }
 
+    pub fn jumps(&self) -> &Jumps {
+        self.state().jumps()
+    }
+
+    /// See [`Ledger::next_position`].
+    pub fn next_position(&self, chain: &Chain) -> Option<u64> {
+        self.ledger.next_position(chain)
+    }
+
     /// Its positions, if `chain` has the tenure that it has come to.
     pub fn numbering(&self, chain: &Chain) -> Option<Numbering> {
         Some(Numbering::new(&self.state().settings, chain.tenure(self.tip().tenure())?))
@@ -239,7 +248,12 @@ impl Stream {
         assert_eq!(held, header.position % BLOCK_SLOTS + 1, "the open block ends at the head");
         self.retries.note(slot, header.position, now, || header.entry);
         slot.entry().inspect(|entry| self.warrants.note(entry, header.position));
-        note_purge(slot, header.position, &mut self.purges, &mut self.expired);
+        note_purge(
+            slot,
+            (header.position, self.ledger.state().jumps()),
+            &mut self.purges,
+            &mut self.expired,
+        );
         self.purges.strip(self.ledger.take_stripped());
         if self.purges.latest() == header.position {
             self.purge_open_block();
@@ -272,7 +286,7 @@ impl Stream {
     ) -> Result<Vec<Positions>, ReadError> {
         let part = slot.entry().and_then(|entry| self.ledger.held_part(chain, entry));
         let Some(part) = part else { return Ok(Vec::new()) };
-        let cites = Vec::from_iter(part.content.cites().filter(|at| *at < self.size()));
+        let cites = Vec::from_iter(part.content.cites(self.jumps()).filter(|at| *at < self.size()));
         let cited = Reader::new(self, archive, reach).facts_at(&cites)?.into_values().next();
         let (mut ledger, (group, id)) = (self.ledger.clone(), self.names());
         let basis = (chain, wide.map(|it| &it.ledger));
@@ -288,7 +302,7 @@ impl Stream {
             }
         }
         let is_allowed = ledger.allows(basis, &part, slot.time(), cited);
-        Ok(if is_allowed { part.content.purged().into_owned() } else { Vec::new() })
+        Ok(if is_allowed { part.content.purged(self.jumps()).into_owned() } else { Vec::new() })
     }
 
     /// Withholds what it has of `positions`, for a purge that is still to be imported.
@@ -366,10 +380,11 @@ impl Stream {
     }
 
     /// Notes the purges among `slots`, which begin at `start`, beyond its end. It is then good only
-    /// for [`Archive::shrink`].
-    pub fn foresee_purges(&mut self, start: u64, slots: &Slots) {
+    /// for [`Archive::shrink`]. `jumps` are those before `start`, and take any more.
+    pub fn foresee_purges(&mut self, start: u64, slots: &Slots, jumps: &mut Jumps) {
         for (position, slot) in (start..).zip(slots.encoded().map(stored_slot)) {
-            note_purge(&slot, position, &mut self.purges, &mut self.expired);
+            slot.entry().inspect(|entry| jumps.note(&entry.content, position));
+            note_purge(&slot, (position, jumps), &mut self.purges, &mut self.expired);
         }
     }
 
@@ -512,14 +527,19 @@ fn settings_bytes(ledger: &Ledger) -> (usize, Hash) {
 }
 
 /// Notes what the slot at `position` purges, if anything.
-fn note_purge(slot: &Slot, position: u64, purges: &mut Purges, expired: &mut u64) {
+fn note_purge(
+    slot: &Slot,
+    (position, jumps): (u64, &Jumps),
+    purges: &mut Purges,
+    expired: &mut u64,
+) {
     let Some(Entry { content, .. }) = slot.entry() else { return };
-    content.purged().iter().for_each(|range| purges.add(range, position));
+    content.purged(jumps).iter().for_each(|range| purges.add(range, position));
     if let Content::Missing { .. } = content {
         purges.note_missing(position);
     }
     if let Content::Expire { before, .. } = *content {
-        *expired = index_of(before).max(*expired);
+        *expired = jumps.index_of(before).max(*expired);
     }
 }
 

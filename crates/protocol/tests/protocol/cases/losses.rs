@@ -180,7 +180,10 @@ fn a_loss_slot_makes_the_chains_owner_the_rosters_and_upgrades_any_format() {
         assert!(state.bans.is_empty() && state.settings.format == format.max(FORMAT_3));
         assert!(state.invites.get(&id("invite")).unwrap().origin.is_some());
         let header = group.join("ada");
-        assert_eq!(group.chain.position(&header), Some(BASE + 4));
+        assert_eq!(
+            (group.chain.tenure(header.tenure).unwrap().first_position(), header.position),
+            (BASE, 4)
+        );
     }
 }
 

@@ -5,6 +5,7 @@ mod door;
 mod formats;
 mod hindsight;
 mod honest;
+mod jumps;
 mod keys;
 pub mod later;
 pub mod losses;
@@ -39,6 +40,7 @@ pub static CASES: LazyLock<Vec<Case>> = LazyLock::new(|| {
     formats::add(&mut cases);
     hindsight::add(&mut cases);
     warrants::add(&mut cases);
+    jumps::add(&mut cases);
     keys::add(&mut cases);
     later::add(&mut cases);
     losses::add(&mut cases);

@@ -202,23 +202,43 @@ fn histories(group: &Authority) -> Value {
 /// Streams with no loss, with one, with two, and one that began after a loss.
 fn positions() -> Value {
     const ONE: u64 = 1 << 40;
-    let streams = [(0, vec![]), (1, vec![3]), (2, vec![5]), (3, vec![3, ONE + 5]), (1, vec![])];
-    let numbering = |(loss, losses): &(u32, Vec<u64>)| {
-        let settings = Settings { losses: losses.clone(), ..Settings::default() };
+    const FAR: u64 = 1 << 28;
+    let plain = [(0, vec![]), (1, vec![3]), (2, vec![5]), (3, vec![3, ONE + 5]), (1, vec![])];
+    let jumped = [
+        (0, vec![], vec![(3, FAR + 3)]),
+        (0, vec![], vec![(3, 2 * FAR + 3)]),
+        (0, vec![], vec![(3, FAR + 3), (5, 2 * FAR + 5)]),
+        (0, vec![], vec![(4, FAR + 4)]),
+        (1, vec![FAR + 5], vec![(3, FAR + 3)]),
+        (1, vec![FAR + 4], vec![(3, FAR + 3), (5, ONE + FAR + 5)]),
+    ];
+    let streams = plain.into_iter().map(|(loss, losses)| (loss, losses, vec![])).chain(jumped);
+    let streams = Vec::from_iter(streams.map(|(loss, losses, jumps)| {
+        (
+            loss,
+            losses,
+            Jumps::from_iter(jumps.into_iter().map(|(index, position)| Jump { index, position })),
+        )
+    }));
+    let numbering = |(loss, losses, jumps): &(u32, Vec<u64>, Jumps)| {
+        let settings =
+            Settings { losses: losses.clone(), jumps: jumps.clone(), ..Settings::default() };
         Numbering::new(&settings, &Tenure { loss: *loss, ..*early().chain.current() })
     };
     let bounds = (0..4).flat_map(|loss| [0, 3, 4, 5, 6].map(|index| loss * ONE + index));
-    let row = |stream: &(u32, Vec<u64>)| {
+    let bounds = bounds.chain([FAR + 2, FAR + 3, FAR + 5, 2 * FAR + 5, ONE + FAR + 5]);
+    let row = |stream: &(u32, Vec<u64>, Jumps)| {
         let ours = numbering(stream);
         let bound = |at| json!([at, ours.index(at), ours.has(at)]);
         json!({
-            "loss": stream.0, "losses": stream.1,
+            "loss": stream.0, "losses": stream.1, "jumps": stream.2,
             "positions": Vec::from_iter((0..7).map(|index| ours.position(Index(index)))),
             "bounds": bounds.clone().map(bound).collect::<Value>(),
             "survivors": Vec::from_iter(ours.survivors(2..ONE + 7)),
             "lost": ([(1, 1), (4, 4), (ONE + 3, ONE + 3), (ONE + 6, ONE + 6), (3, ONE + 6)])
                 .map(|(next, end)| json!([next, end, ours.lost_since(next, end)])),
-            "partings": streams.each_ref().map(|other| ours.parting(&numbering(other))),
+            "partings": Vec::from_iter(streams.iter().map(|other| ours.parting(&numbering(other)))),
+            "brought_back": Vec::from_iter(streams.iter().map(|old| ours.brought_back(&numbering(old)))),
         })
     };
     json!({ "streams": streams.iter().map(row).collect::<Value>() })

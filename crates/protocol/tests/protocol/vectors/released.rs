@@ -90,7 +90,8 @@ fn histories_fold_to_the_same_ids_and_states() {
                 Vec::from_iter(Slots(bytes(&vector["slots"]).into()).iter().map(Result::unwrap));
             let mut ledger = Ledger::start(group, read(&vector["stream"]), 0);
             let replay = |slot: &Slot| {
-                let cites = slot.entry().and_then(|entry| entry.content.cites());
+                let cites =
+                    slot.entry().and_then(|entry| entry.content.cites(ledger.state().jumps()));
                 let cited = cites.map(|at| slots[at as usize].facts());
                 ledger.replay(&chain, slot, cited).unwrap().0.id()
             };

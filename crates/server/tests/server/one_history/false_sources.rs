@@ -58,7 +58,7 @@ impl Source {
         let Addressed { stream, entry } = signed.clone();
         let new = || (Ledger::start(group, stream, 0), Vec::new());
         let (ledger, slots) = self.streams.entry(stream).or_insert_with(new);
-        let cited = entry.content.cites().map(|at| slots[at as usize].facts());
+        let cited = entry.content.cited().map(|at| slots[at as usize].facts());
         let hashes = entry.hashes(group, stream);
         slots.push(ledger.commit(&self.chain, entry, &hashes, self.time, cited).unwrap().0);
         signed

@@ -307,7 +307,7 @@ fn a_settlement_at_a_server_that_has_not_met_the_rival_sets_no_position_back() {
         let rescued = scene.say("rescued").await;
         scene.world.heal();
         [&it.standby, &it.home].iter().for_each(|site| part(scene, &scene.first, site));
-        assert!(owner.settle(&scene.first.hint()).await.unwrap().position(0) > rescued);
+        assert!(owner.settle(&scene.first.hint()).await.unwrap().first_position() > rescued);
     });
 }
 

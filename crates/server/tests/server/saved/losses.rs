@@ -51,7 +51,7 @@ async fn read_to(session: &mut Session, stream: StreamId, last: u64) -> (Vec<u64
                 {
                     assert!(texts(&notices).is_empty(), "a message is no notice");
                     let mut entries = notices.iter().filter_map(|notice| notice.entry());
-                    assert!(entries.all(|it| it.content.purged().is_empty()), "nor is a purge");
+                    assert!(entries.all(|it| it.content.named().is_empty()), "nor is a purge");
                     for notice in notices {
                         commits.insert(
                             commits.partition_point(|it| it.position() < notice.position()),
@@ -319,7 +319,7 @@ fn a_lost_join_and_a_lost_circle_are_told_and_repeated() {
             }
         }
         newcomer.group.snapshot().await.unwrap();
-        let base = member.group.chain().unwrap().current().position(0);
+        let base = member.group.chain().unwrap().current().first_position();
         assert_eq!(
             member.group.snapshot().await.unwrap().stream(circle).unwrap().readable(),
             base..base + 2
