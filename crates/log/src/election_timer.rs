@@ -155,8 +155,14 @@ impl ElectionTimer {
         let replica = &self.replica;
         let preferred = *replica.succession().first()?;
         let held = count_through(replica.wal.progress().last);
-        let follower = replica.state.lock().followers[preferred];
+        let (voters, followers) = (replica.other_voters(), replica.state.lock().followers);
+        // The next leader would count a silence afresh, so a vote that is coming goes first.
+        let is_overdue = |voter: &usize| {
+            followers[*voter].unanswered_since.is_some_and(|at| at.elapsed() > CAMPAIGN_AFTER)
+        };
+        let follower = followers[preferred];
         let is_better = *replica.leads.borrow()
+            && !voters.iter().any(is_overdue)
             && Instant::now() >= self.hand_over_after
             && follower.willing_for().is_some_and(|span| span >= STEADY_FOR)
             && follower.is_level_with(held);

@@ -90,6 +90,25 @@ fn a_process_that_ends_is_voted_out_at_once_even_at_rest() {
 }
 
 #[test]
+fn a_leader_votes_the_silent_out_before_it_hands_the_log_back() {
+    for lead_ms in (0..3000).step_by(500) {
+        run(async {
+            let cluster = running(lead_ms, 5, &[]).await;
+            let _load = cluster.load(ms(200));
+            cluster.kill(0);
+            sleep(seconds(2)).await;
+            cluster.start(0).await;
+            until_voters(&cluster, 2, &[0, 1, 2, 3, 4]).await;
+            sleep(ms(lead_ms)).await;
+            [3, 4].into_iter().for_each(|dark| cluster.node(dark).pause());
+            sleep(ms(3500)).await;
+            assert_eq!(voters(&cluster, 2), [0, 1, 2], "after {lead_ms} ms");
+            until("the first in line to lead", || cluster.status(2).leader == Some(0)).await;
+        });
+    }
+}
+
+#[test]
 fn five_lose_two_and_a_restart_of_their_leader_is_only_an_election() {
     for seed in 0..10 {
         run(async {
