@@ -138,6 +138,14 @@ export function liftQuotas(directory: string): void {
   writeFileSync(config, readFileSync(config, "utf8").replace("# [quotas]", quotas));
 }
 
+/** Has a server that is being set up name this witness. */
+export const witnessedBy =
+  ({ hint }: Server) =>
+  (directory: string): void => {
+    const config = join(directory, "guildhall.toml");
+    writeFileSync(config, `witness = "${hint}"\n${readFileSync(config, "utf8")}`);
+  };
+
 /** Kills all of the replicas at once, and starts them again. */
 export async function restartAll(replicas: readonly Replica[], meanwhile: () => unknown): Promise<void> {
   await Promise.all(replicas.map((replica) => replica.stop()));

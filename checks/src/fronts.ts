@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { pipeline } from "node:stream";
 import { setTimeout as sleep } from "node:timers/promises";
 import { reservePort } from "../../clients/typescript/test/ports.js";
-import { Replica, type Server, startServer } from "./cluster.js";
+import { Replica, type Server, startServer, witnessedBy } from "./cluster.js";
 import type { Dice } from "./dice.js";
 import { ipOf } from "./network.js";
 import { type Note, now } from "./record.js";
@@ -53,6 +53,18 @@ export async function startWithFronts(
     server.fronts.push(front);
   }
   return { ...server, hint: server.hint.replace(/@.*/, `@${addresses}`) };
+}
+
+/** A rescue needs a third server, so the home may be the authority's witness. */
+export async function startAuthorityAndHome(root: string, hasFronts: boolean, isWitnessed: boolean, note: Note) {
+  const home = await (hasFronts
+    ? startWithFronts(root, "hearth", "own users", note)
+    : startServer(root, "hearth", 1, note));
+  const prepare = isWitnessed ? witnessedBy(home) : undefined;
+  const authority = await (hasFronts
+    ? startWithFronts(root, "ember", "listed", note, prepare)
+    : startServer(root, "ember", 3, note, prepare));
+  return [authority, home] as const;
 }
 
 /** Kills, drains or pauses one front after another. */

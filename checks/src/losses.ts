@@ -4,11 +4,11 @@
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Refused, SecretKey } from "guildhall";
-import { startServer } from "./cluster.js";
+import { startServer, witnessedBy } from "./cluster.js";
 import { Dice } from "./dice.js";
 import { Disasters } from "./disasters.js";
 import { Founder } from "./founder.js";
-import { startWithFronts } from "./fronts.js";
+import { startAuthorityAndHome } from "./fronts.js";
 import { readEverything } from "./histories.js";
 import { harassNetwork } from "./network.js";
 import { noteEveryLie } from "./observe.js";
@@ -24,9 +24,7 @@ const RETRY_MS = 150_000;
 const { root, record, seed, seconds, fronts, byRescue } = JSON.parse(process.argv[2] ?? "");
 const [note, dice] = [recorder(record), new Dice(seed)];
 noteEveryLie(note);
-const [ember, hearth] = fronts
-  ? [await startWithFronts(root, "ember", "listed", note), await startWithFronts(root, "hearth", "own users", note)]
-  : [await startServer(root, "ember", 3, note), await startServer(root, "hearth", 1, note)];
+const [ember, hearth] = await startAuthorityAndHome(root, fronts, byRescue, note);
 const founder = await Founder.found(join(root, "owner"), ember.hint);
 const creation = founder.signCircle();
 await founder.commit([creation]);
@@ -80,7 +78,7 @@ lives.push(
   })(new Dice(`${seed} shell`)),
 );
 
-const frost = byRescue ? await startServer(root, "frost", 3, note) : null;
+const frost = byRescue ? await startServer(root, "frost", 3, note, witnessedBy(hearth)) : null;
 const disasters = new Disasters(root, { group: world.group, profile: founder.profile }, dice, note);
 const until = now() + seconds * 1000;
 const cuts = harassNetwork([ember, hearth, ...(frost ? [frost] : [])], new Dice(`${seed} cuts`), note, until);

@@ -2,12 +2,12 @@
 
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
-import { startServer } from "../cluster.js";
+import { startServer, witnessedBy } from "../cluster.js";
 import { Dice } from "../dice.js";
 import { Disasters } from "../disasters.js";
 import { Saboteur } from "../faults.js";
 import { Founder } from "../founder.js";
-import { harassFronts, startWithFronts } from "../fronts.js";
+import { harassFronts, startAuthorityAndHome } from "../fronts.js";
 import { readEverything } from "../histories.js";
 import { harassNetwork } from "../network.js";
 import { noteEveryLie } from "../observe.js";
@@ -24,10 +24,10 @@ const ENTRY_LIFE_MS = 120_000;
 const { root, record, seed, seconds, fronts, part } = JSON.parse(process.argv[2] ?? "");
 const [note, dice] = [recorder(record), new Dice(seed)];
 noteEveryLie(note);
-const [ember, hearth] = fronts
-  ? [await startWithFronts(root, "ember", "listed", note), await startWithFronts(root, "hearth", "own users", note)]
-  : [await startServer(root, "ember", 3, note), await startServer(root, "hearth", 1, note)];
-const [frost, nook] = [await startServer(root, "frost", 3, note), await startServer(root, "nook", 1, note)];
+const isWitnessed = part === "rescued-apps";
+const [ember, hearth] = await startAuthorityAndHome(root, fronts, isWitnessed, note);
+const frost = await startServer(root, "frost", 3, note, isWitnessed ? witnessedBy(hearth) : undefined);
+const nook = await startServer(root, "nook", 1, note);
 const founder = await Founder.found(join(root, "owner"), ember.hint);
 const creation = founder.signCircle();
 await founder.commit([creation]);
