@@ -117,3 +117,7 @@ One answer searches 131,072 purged slots of a stream, and a name takes up to thr
 The former expected failure is now `a_stopped_copy_erases_its_present_topic_...`, which also goes on from the copy.
 
 A channel's name that is in use at the copy's end still stays, as do texts beyond 2,048 ranges.
+
+## A channel's name
+
+**Fixed.** The fold already let a range of one position take it. The copy strips the row, whose hash stays the same, so the checkpoint also had to notice a change that no root shows. The test is `a_stopped_copy_erases_a_channels_present_name_…`.

@@ -20,3 +20,14 @@ The tests are in `returning_standbys`.
 | Drop the first copy to make room | Nothing could be rescued meanwhile, and a liar could bring that about |
 | Store each commit's place in the group's order | A change of the blocks' format, which must not reach readers, since it counts hidden commits |
 | Cap a group's bytes in each second | Three replicas propose, so the cap must be the machine's, which has no outcome for "a moment later" |
+
+## Waypoints
+
+**Fixed, within two limits.** After each 2 MiB that a group with a standby commits in one second, a replica notes where the streams of that second end. Those split the second into moments, between which the source cuts as it does between seconds.
+
+A place for each commit would have changed the blocks, and with them refills, backups and every run on the wire. It would not have removed the second copy either, which is also made for a purge that may not be owed.
+Any point between two commands is a whole cut, so replicas need not agree on their waypoints, and no digest or outcome has them. They are stored, and go with a refill.
+
+**Limits.** A log keeps the latest 131,072 ends. A handoff's bulk copy carries none. Past either, a standby that still lacks that second needs a second copy, as before.
+
+**Test.** The expected failure passes, now with a restart of the source after the burst.

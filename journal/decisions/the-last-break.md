@@ -19,7 +19,8 @@ This release breaks once more, to formats that can grow, and takes in what chann
 | Size | | | Tables [in parts](../bugs/K1740-a-checkpoint-is-refused-past-8-million-members.md) | Built |
 | Overload | | Credit on trunks; the authority's signed word that it is full | | See its own entry |
 | New positions after an unclean stop | `Jump`, by the authority, before a stream's first commit after such a start. An offset in `Roots` and `Header`, hashed only if it is not 0. | | | Not built |
-| Shelved copies | An entrustment that outlasts later records | | | Not built |
+| Shelved copies | An entrustment that outlasts a loss | A stopped server's shortfall | A copy that is veiled | Built |
+| [Feeds](feeds-by-the-pair.md) | | A beat for each log and standby | Tables of beats and of waypoints; a copy's line | Built |
 | A rescued group's dates | | The owner's order bears her clock | | Not built |
 | Passes, edits, reactions, imports | `Annex` ends in tagged bytes | | | Not built |
 | Growth of the rest | Below | Below | One converter, below | Not built |

@@ -55,7 +55,10 @@ function branchTo(server: SecretKey, key = new SecretKey()) {
 function lossAfter(chain: Chain, server: SecretKey): ChainRecord {
   const order = owner.signed(hash.lossOrder, plainLossOrder(chain, server.public));
   const names = { version: 1, group: id, previous: chain.last, tenure: 2, server: server.public, key: server.public };
-  return { kind: "Loss", ...server.signed(hash.loss, { ...names, number: 1, copied: 0, order, entrustment: null }) };
+  return {
+    kind: "Loss",
+    ...server.signed(hash.loss, { ...names, number: 1, copied: 0, order, entrustment: { kind: "None" } }),
+  };
 }
 
 type Branch = ReturnType<typeof branchTo>;

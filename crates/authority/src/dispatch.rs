@@ -110,8 +110,8 @@ impl Authority {
             ReplicaRequest::Share { tenure, attempt, starts } => {
                 return handoff::send_share(self.tenure(tenure), attempt, starts);
             }
-            ReplicaRequest::Feed { tenure, standby } => {
-                return handoff::feed_for_leader(self.tenure(tenure), standby);
+            ReplicaRequest::Feed { log, standby } => {
+                return handoff::feed_for_leader(self, log, standby);
             }
             ReplicaRequest::StandIn { tenure, attempt } => {
                 return handoff::stand_in(self.tenure(tenure), attempt);
@@ -268,6 +268,10 @@ impl Authority {
             PeerRequest::Leaves { servers, root, held, from } => {
                 self.send_leaves(servers, (root, held), from).await?
             }
+            PeerRequest::Shortfall { tenure, record, heads, waiting } => {
+                self.tenure(tenure).shortfall((caller, record), heads, waiting).await?
+            }
+            PeerRequest::Beat(beat) => handoff::take_beat(&self, caller, beat).await?,
             PeerRequest::Leases(round) => self.answer_round(caller, round).await?,
             PeerRequest::Inherit { tenure, attempt, row } => {
                 handoff::inherit(&self.tenure(tenure), (caller, attempt), row).await?

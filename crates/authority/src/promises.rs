@@ -1,9 +1,10 @@
 //! How long ago each copy here was promised to its source.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use guildhall_flow::CALL_LIMIT;
-use guildhall_machine::TenureId;
+use guildhall_machine::{TenureId, TenureState};
 use guildhall_replica::Shard;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -24,19 +25,15 @@ impl Promises {
         shard.until_confirmed().await;
         let mut now = None;
         loop {
-            let view = shard.view();
-            let is_promised = |id: &TenureId| {
-                view.groups.get(id).and_then(|it| it.tenure.incoming()?.ready).is_some()
-            };
+            let is_promised =
+                |it: &Arc<TenureState>| it.incoming().is_some_and(|it| it.ready.is_some());
+            let promised = shard.state.unsettled().into_iter().filter(is_promised);
+            let promised = BTreeSet::from_iter(promised.map(|it| it.id));
             {
                 let mut made = self.0.lock();
-                made.retain(|(of, id), _| *of != log || is_promised(id));
-                let copies = view.groups.iter().filter(|(_, it)| it.tenure.incoming().is_some());
-                for (id, _) in copies.filter(|(id, _)| is_promised(id)) {
-                    made.entry((log, *id)).or_insert(now);
-                }
+                made.retain(|(of, id), _| *of != log || promised.contains(id));
+                promised.into_iter().for_each(|id| _ = made.entry((log, id)).or_insert(now));
             }
-            drop(view);
             if phases.changed().await.is_err() {
                 return;
             }

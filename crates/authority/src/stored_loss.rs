@@ -38,7 +38,8 @@ impl Authority {
             Vec::from_iter(known.rivals.iter().flat_map(|it| it.chain.tenures()).map(|it| it.loss));
         let number = known.chain.draw_loss_number(known.rival_loss, &taken, random.below(u64::MAX));
         let (key, order) = (SecretKey::from_seed(random.bytes()), known.order.as_deref().cloned());
-        let loss = known.chain.loss((server.public(), key.public()), number, copy.copied(), order);
+        let copied = self.replica.shard(copy.id().group).view().copied(copy);
+        let loss = known.chain.loss((server.public(), key.public()), number, copied, order);
         let loss = Loss { entrustment: copy.entrustment(&known.chain, server.public()), ..loss };
         let chain = Chain::clone(&known.chain).appended(&[Record::Loss(server.sign(loss))]);
         Ok((Arc::new(chain.or(Err(Reopening::ChainFull))?), key))

@@ -81,14 +81,24 @@ impl Pass {
 
     /// The next request's runs, each of another stream, and the pass after them.
     pub fn next(&self, archive: &Archive, reach: Reach) -> Result<(Vec<Part>, Self), ReadError> {
+        self.next_within(CHUNK_BYTES, archive, reach)
+    }
+
+    /// The same, of about so many bytes.
+    pub fn next_within(
+        &self,
+        bytes_max: usize,
+        archive: &Archive,
+        reach: Reach,
+    ) -> Result<(Vec<Part>, Self), ReadError> {
         let (mut rest, mut parts, mut bytes) = (self.clone(), Vec::new(), 0);
-        while bytes < CHUNK_BYTES
+        while bytes < bytes_max
             && let Some((count, id, end)) = rest.take_next()
         {
             let stream = &self.group.streams[&id];
             let later = self.read_from.as_ref().and_then(|later| later.streams.get(&id));
             let reader = Reader::new(later.unwrap_or(stream), archive, reach);
-            let part = part(&reader, id, end - count..end, CHUNK_BYTES - bytes)?;
+            let part = part(&reader, id, end - count..end, bytes_max - bytes)?;
             bytes += weight(std::slice::from_ref(&part));
             let unsent = count - part.0.slots.count();
             parts.push(part);

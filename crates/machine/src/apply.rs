@@ -82,6 +82,9 @@ impl View {
                 self.lease_steps(branch, steps);
                 Some(Outcome::Done)
             }
+            Command::CatchUp { tenure, runs, is_whole } => self.catch_up(tenure, runs, is_whole),
+            Command::Veil { tenure } => self.veil(tenure, changes),
+            Command::Beat(step) => self.take_beat(step),
             Command::StoreLoss(loss) => self.store_loss(loss, changes),
             Command::BeginLoss { group, record, salt, missing, keys } => {
                 let outcome = self.begin_loss((group, record), salt, missing, changes);

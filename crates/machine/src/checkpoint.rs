@@ -17,6 +17,7 @@ mod losses;
 mod names;
 mod orders;
 mod parts;
+mod plain;
 mod retries;
 mod save;
 mod seconds;
@@ -103,8 +104,7 @@ pub fn spaces_of_stream(blocks: Space) -> [Space; 5] {
 fn spaces(view: &View) -> BTreeSet<Space> {
     let mut twice = vec![ROOT.space, orders::SPACE, losses::SPACE, leases::SPACE, deposits::SPACE];
     let mut once = Vec::new();
-    twice.push(witnesses::SPACE);
-    twice.push(added::SPACE);
+    twice.extend([witnesses::SPACE, added::SPACE, plain::BEATS, plain::WAYPOINTS]);
     for group in view.groups.values() {
         twice.extend(spaces_of_tenure(group.id(), group.tenure.arrival));
         for stream in group.streams.values() {
@@ -198,6 +198,8 @@ fn load_from(
         deposits: deposits::load(store)?,
         orders: orders::load(store)?,
         leases: leases::load(store)?,
+        beats: plain::load(store, plain::BEATS)?,
+        waypoints: crate::Waypoints::new(plain::load(store, plain::WAYPOINTS)?),
         stored_losses: losses::load(store)?,
         ..View::default()
     };

@@ -205,6 +205,18 @@ pub enum Command {
         missing: crate::history::MissingTexts,
         keys: Vec<LostKey>,
     },
+    /// A source's word that its standby's copies on one line were complete.
+    Beat(crate::BeatStep),
+    /// Adds to a stopped tenure what its standby has beyond it. Runs wait until they end a cut, which `is_whole` says.
+    CatchUp {
+        tenure: TenureId,
+        runs: Vec<Checked>,
+        is_whole: bool,
+    },
+    /// Makes a shelved copy [`Halt::Veiled`].
+    Veil {
+        tenure: TenureId,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -378,7 +390,7 @@ pub enum NextStep {
     Cut {
         heads: Hash,
         time: Time,
-        /// Only for a standby, and only if no circle has caused the cut.
+        /// Only for a standby, and only if no circle has caused that `time`.
         taken: Option<crate::Taken>,
     },
 }

@@ -80,6 +80,8 @@ impl Command {
             | Source { tenure, .. }
             | Target { tenure, .. }
             | Homes { tenure, .. }
+            | CatchUp { tenure, .. }
+            | Veil { tenure }
             | Withhold { tenure, .. }
             | StripNames { tenure, .. }
             | Amend { tenure, .. }
@@ -97,6 +99,7 @@ impl Command {
             | Ticked { .. }
             | MarkHold
             | ListWitnesses { .. }
+            | Beat(_)
             | Leases { .. }
             | Witnessed(_)
             | WentBack { .. }

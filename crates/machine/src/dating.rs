@@ -52,6 +52,10 @@ impl Dating {
         self.inherited = if misdated.is_empty() { vec![Misdated::everything(0)] } else { misdated };
     }
 
+    pub(super) fn inherited(&self) -> &[Misdated] {
+        &self.inherited
+    }
+
     /// The tenure begins at the log's time `now`, after seals of the time `sealed`.
     pub(super) fn begin(&mut self, now: Time, sealed: Time) {
         (self.began, self.lead_s) = (now, signed(sealed.saturating_sub(now)));

@@ -85,6 +85,7 @@ impl Digest {
         changed(&mut rows, &old.stored_losses, &new.stored_losses, |group, it| {
             row("loss", group, (it.chain.last(), it.may_be_filed, it.time, it.cut))
         });
+        changed(&mut rows, &old.beats, &new.beats, |line, it| row("beat", line, it));
         let (before, after) = (&old.leases, &new.leases);
         changed(&mut rows, &before.holders, &after.holders, |group, it| row("holder", group, it));
         changed(&mut rows, &before.standbys, &after.standbys, |group, it| {

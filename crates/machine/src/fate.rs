@@ -6,7 +6,7 @@ use guildhall_protocol::{Chain, Contest, GroupId, Provision, Record};
 use guildhall_tenure::fate::{Course, Facts, Fate, Stage};
 
 use crate::format::Rule;
-use crate::{Awaited, Changes, Group, Halt, Phase, TenureId, TenureState, View};
+use crate::{Awaited, Changes, Group, Halt, Outcome, Phase, TenureId, TenureState, View};
 
 /// Whether `record` dismisses or replaces the standby of `chain`.
 fn names_other(record: &Record, chain: &Chain) -> bool {
@@ -22,6 +22,7 @@ impl TenureState {
             Phase::Incoming(_) | Phase::Standby if self.last_cut().is_some() => Stage::Standby,
             Phase::Incoming(_) | Phase::Standby => Stage::Partial,
             Phase::Halted(_) if self.is_copy() => Stage::Held,
+            Phase::Halted(Halt::Veiled(_)) => Stage::Veiled,
             Phase::Halted(_) => Stage::Shelved,
             Phase::Released { .. } => Stage::Released,
             Phase::Serving | Phase::Copying(_) | Phase::Frozen(_) => return None,
@@ -102,16 +103,28 @@ impl View {
         let course =
             |it: &Arc<Group>| (it.tenure.clone(), self.course_of_standby(&it.tenure, &known.chain));
         for (copy, course) in Vec::from_iter(copies.map(course)) {
-            // A spare comes after the newer copy beside it.
-            let is_outdone = (self.held(group))
-                .any(|it| it.tenure.is_former_standbys() && it.tenure.chain == copy.chain);
-            let stage = copy.stage().filter(|_| !is_outdone).unwrap_or(Stage::Partial);
-            match Facts::new(stage, course).fate() {
-                Fate::Erase => self.erase(copy.id, changes),
-                Fate::Shelve => self.shelve(copy.id, changes),
-                Fate::Keep | Fate::Ask(_) => {}
-            }
+            self.pass_by(&copy, course, changes);
         }
+    }
+
+    /// Erases or shelves a standby's `copy`, or its spare, if the group's `course` has left it.
+    pub(super) fn pass_by(&mut self, copy: &TenureState, course: Course, changes: &mut Changes) {
+        // A spare comes after the newer copy beside it.
+        let is_outdone = (self.held(copy.id.group))
+            .any(|it| it.tenure.is_former_standbys() && it.tenure.chain == copy.chain);
+        let stage = copy.stage().filter(|_| !is_outdone).unwrap_or(Stage::Partial);
+        match Facts::new(stage, course).fate() {
+            Fate::Erase => self.erase(copy.id, changes),
+            Fate::Shelve => self.shelve(copy.id, changes),
+            Fate::Keep | Fate::Ask(_) | Fate::Veil => {}
+        }
+    }
+
+    /// See [`crate::Command::Veil`].
+    pub(super) fn veil(&mut self, id: TenureId, changes: &mut Changes) -> Option<Outcome> {
+        let tenure = &self.groups.get(&id)?.tenure;
+        let halt = tenure.halt().filter(|_| tenure.stage() == Some(Stage::Shelved))?.clone();
+        self.set_phase(id, Phase::Halted(Halt::Veiled(halt.into())), changes)
     }
 
     /// Makes a whole copy one of the tenure that it was taken from, stopped and with no key.

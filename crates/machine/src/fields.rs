@@ -32,6 +32,7 @@ impl View {
             deposits,
             stored_losses,
             leases,
+            beats,
             accounts,
             vaults,
             rulings,
@@ -40,6 +41,7 @@ impl View {
             lineage,
             witnesses,
             older_format: _,
+            waypoints: _,
             erasures: _,
             unsaved_copies: _,
             unfolded_commits: _,
@@ -53,7 +55,7 @@ impl View {
         add("the log", &[("mandates", mandates), ("accounts", accounts), ("vaults", vaults)]);
         add("the log", &[("rulings", rulings), ("ticks", ticks), ("lineage", lineage)]);
         add("the log", &[("orders", orders), ("stored losses", stored_losses)]);
-        add("the log", &[("deposits", &stored(deposits)), ("leases", leases)]);
+        add("the log", &[("deposits", &stored(deposits)), ("leases", leases), ("beats", beats)]);
         for (id, group) in groups {
             let Group { tenure, streams, circles, homes, outsiders, sealed } = &**group;
             let of = format!("{id:?}");

@@ -181,6 +181,9 @@ pub enum Halt {
     FormerStandby,
     /// The same, of the target of this order. The group's server may never have heard of that.
     FormerTarget(Box<Signed<Order>>),
+    /// It stopped for that reason, and is kept only for circles of which the owner may not know. So she
+    /// is answered as if it were erased, and only the operator can have the group go on from it.
+    Veiled(Box<Halt>),
 }
 
 impl TenureState {
@@ -238,7 +241,21 @@ impl TenureState {
 
     /// See [`Halt::FormerStandby`]. A former target's counts too.
     pub fn is_former_standbys(&self) -> bool {
-        matches!(self.phase, Phase::Halted(Halt::FormerStandby | Halt::FormerTarget(_)))
+        matches!(self.halt(), Some(Halt::FormerStandby | Halt::FormerTarget(_)))
+    }
+
+    /// Why it has stopped, whether or not it is [veiled](Halt::Veiled).
+    pub fn halt(&self) -> Option<&Halt> {
+        match &self.phase {
+            Phase::Halted(Halt::Veiled(halt)) => Some(halt),
+            Phase::Halted(halt) => Some(halt),
+            _ => None,
+        }
+    }
+
+    /// See [`Halt::Veiled`].
+    pub fn is_veiled(&self) -> bool {
+        matches!(self.phase, Phase::Halted(Halt::Veiled(_)))
     }
 
     pub fn takes_writes(&self) -> bool {
@@ -320,10 +337,14 @@ impl Group {
         if group.tenure.is_copy() {
             let number = group.id().number;
             group.sealed = group.streams.values().filter(|it| it.tip().tenure() == number).count();
-            let users = Vec::from_iter(group.circles.users());
-            group.outsiders = parallel::runs(&users, |run| group.count_outsiders(run)).iter().sum();
+            group.recount_outsiders();
         }
         group
+    }
+
+    pub(super) fn recount_outsiders(&mut self) {
+        let users = Vec::from_iter(self.circles.users());
+        self.outsiders = parallel::runs(&users, |run| self.count_outsiders(run)).iter().sum();
     }
 
     /// Drops what only a copy counts, and a load would not count again.

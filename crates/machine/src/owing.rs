@@ -30,11 +30,10 @@ impl Stream {
         state.has_text_at(slot) && state.names.awaited.keys().all(|(_, it)| *it != slot)
     }
 
-    /// Whether a loss could list that as missing. A channel's stays while it is in use.
+    /// Whether a loss could list that as missing.
     fn may_owe_name(&self, slot: u64, rules: Rules) -> bool {
         self.holds_name_at(slot)
             && (rules.has(Rule::NamesGoSingly) || !self.state().settings.is_named_at(slot))
-            && !self.state().channels.is_named_at(slot)
             && self.owed.first_unexpected(slot, self.size()) > slot
             && self.room_to_owe(0) > 1
     }

@@ -49,6 +49,11 @@ impl Refusals {
         self.rows.get(&(deadline, entry)).map(|(refusal, _)| *refusal)
     }
 
+    /// Whether any entry's deadline is still to pass.
+    pub fn has_live(&self, now: Time) -> bool {
+        self.rows.get_max().is_some_and(|((deadline, _), _)| *deadline >= now)
+    }
+
     /// The refusal and the account, by deadline and entry hash.
     pub fn rows(&self) -> &OrdMap<(Time, Hash), (Refusal, PublicKey)> {
         &self.rows

@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use guildhall_protocol::{
-    Amendment, Chain, Content, Contest, GroupId, PublicKey, Record, Salt, SecretKey, Signature,
+    Amendment, Chain, Content, Contest, Entrustment, GroupId, PublicKey, Record, Salt, SecretKey,
     Signed, StreamId, Time,
 };
 
 use super::format::Rule;
-use super::{Awaited, Changes, Group, Halt, Keeper, Known, Outcome, Phase, TenureId, View};
+use super::{Awaited, Changes, Group, Keeper, Known, Outcome, Phase, TenureId, View};
 use crate::history::MissingTexts;
 
 /// Why a server cannot go on from what it holds of a group.
@@ -25,19 +25,6 @@ pub enum NoCopy {
 }
 
 impl Group {
-    /// A time before which nothing that was saved is missing here, in whole minutes. It must not
-    /// date a hidden circle's last commit, so only a backup's or a standby's timer can stand for the log's.
-    pub fn copied(&self) -> Time {
-        let time = match self.tenure.phase {
-            Phase::Halted(Halt::Restored { copied, .. }) if !self.tenure.is_copy() => copied,
-            _ => match self.tenure.last_cut() {
-                Some(cut) => self.last_beat(cut),
-                None => self.group_wide().map_or(0, |stream| stream.tip().time()),
-            },
-        };
-        time - time % 60
-    }
-
     fn check_copy(&self, chain: &Chain) -> Result<(), NoCopy> {
         let tenure = &self.tenure;
         // A copy that never began has signed nothing, so a loss may have taken its tenure's number.
@@ -71,14 +58,22 @@ impl Group {
     }
 
     /// What lets `own` server declare a loss after `chain` from this copy, although no record names it.
-    pub fn entrustment(&self, chain: &Chain, own: PublicKey) -> Option<Signature> {
-        self.tenure.ancestry.entrustment.filter(|it| chain.entrustment(own, *it).holds())
+    pub fn entrustment(&self, chain: &Chain, own: PublicKey) -> Entrustment {
+        let records = self.tenure.chain.records().len();
+        let word = self.tenure.ancestry.entrustment.map(|signature| {
+            match chain.records().len() == records {
+                true => Entrustment::Last(signature),
+                false => Entrustment::Earlier { records: records as u32, signature },
+            }
+        });
+        let holds = |it: &Entrustment| chain.entrustment(own, *it).is_some_and(|it| it.holds());
+        word.filter(holds).unwrap_or(Entrustment::None)
     }
 
     /// Whether `own` server may declare a loss after `chain` from this copy.
     pub fn may_declare_loss(&self, chain: &Chain, own: PublicKey, is_ordered: bool) -> bool {
         chain.may_declare_loss(own, is_ordered)
-            || is_ordered && self.entrustment(chain, own).is_some()
+            || is_ordered && self.entrustment(chain, own) != Entrustment::None
     }
 
     /// Whether a rescue at `own` server may go on from this copy. That is a whole or promised one, or
@@ -209,9 +204,10 @@ impl View {
         let users = may_be_torn.then(|| group.circles.users()).into_iter().flatten();
         let outsiders = BTreeSet::from_iter(users.filter(|it| group.member(it).is_none()).copied());
         let latest = group.group_wide().map_or(self.time, |stream| stream.tip().time());
+        let cut = self.last_cut(&group);
         let tenure = Arc::make_mut(&mut group.tenure);
         if let Some(hint) = tenure.counterpart().filter(|_| tenure.is_copy()).cloned() {
-            tenure.begin_dating(self.time, latest);
+            tenure.begin_dating(cut, self.time, latest);
             tenure.ancestry.add_keeper(Keeper { tenure: tenure.chain.current().number, hint });
         }
         // It may still serve, and begin a rival branch.

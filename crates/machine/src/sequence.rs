@@ -95,6 +95,7 @@ impl View {
         let homes = NamedHomes::of(&sequencer, &writes, contact)?;
         let records = sequencer.group.tenure.chain.records().len();
         let joins = Joins::of(sequencer.group, &writes, sequencer.time);
+        let bytes = sequencer.group.fed_bytes(&writes);
         let mut writes = writes.into_iter();
         let mut written = Vec::with_capacity(writes.len());
         while writes.len() > 0 {
@@ -113,6 +114,7 @@ impl View {
             }
             self.learn(Known::from(chain), changes);
         }
+        self.note_written(id, bytes);
         Some(Outcome::Written(written))
     }
 

@@ -13,6 +13,8 @@ use guildhall_protocol::{
     StreamId, Time,
 };
 
+use guildhall_tenure::fate::Course;
+
 use super::{
     Caused, Changes, Following, Group, Keeper, Known, LastCut, NextStep, Outcome, Phase, Roll,
     TenureId, TenureState, View,
@@ -31,8 +33,7 @@ impl Group {
     /// had before its disks went back.
     pub(super) fn may_lose(&self, circle: &Stream, now: Time, roll: Option<&Roll>) -> bool {
         // Format 4 signed no rolls, and timed no cuts.
-        let predates_rolls =
-            |it: &Following| it.went_back && !matches!(it.cut, LastCut::Timed { .. });
+        let predates_rolls = |it: &Following| it.went_back && it.cut.timing().is_none();
         circle.tip().is_circle()
             && (circle.state().roster.is_empty()
                 || self.may_erase(circle, self.time(now))
@@ -180,9 +181,8 @@ impl View {
         let (id, mut base) = (new.id, None);
         let is_standbys = |it: &&Arc<Group>| matches!(it.tenure.phase, Phase::Standby);
         for held in Vec::from_iter(self.held(id.group).filter(is_standbys).cloned()) {
-            let own = &held.tenure.chain;
-            if !new.chain.has(own.last()) || !new.chain.continues(own.current().record) {
-                self.erase(held.id(), changes);
+            if held.tenure.course_past(&new.chain) == Course::Lost {
+                self.pass_by(&held.tenure, Course::Lost, changes);
             } else if held.id() != id.spare() {
                 base = Some(held.id());
             }
@@ -219,11 +219,10 @@ impl View {
             NextStep::Cut { heads, time, taken }
                 if copy.is_whole(&heads, false) && !self.has_more_in_spare(&copy) =>
             {
-                let cut = copy.next_cut(copy.tenure.following.as_ref()?.cut, time, taken);
                 let tenure = Arc::make_mut(&mut copy.tenure);
                 tenure.refusals.forget_before(time);
                 let following = tenure.following.as_mut()?;
-                (following.cut, following.went_back) = (cut, false);
+                (following.cut, following.went_back) = (following.cut.after(time, taken), false);
                 self.replace_spare(&mut copy, changes);
             }
             // It is from before the chain's last record, or a first copy still lacks a purge.

@@ -73,6 +73,11 @@ impl Group {
             && !statement.verdicts.iter().any(is_recent)
     }
 
+    /// Whether any circle will be spent, unless its member comes back.
+    pub fn has_deserted_circles(&self) -> bool {
+        self.circles.deserted().next().is_some()
+    }
+
     /// The circles whose time is up, as one list for each command.
     pub fn spent_circles(&self, time: &LogTime) -> Vec<Vec<StreamId>> {
         self.spent_circles_where(time, |_| true)

@@ -19,7 +19,7 @@ pub(super) const COPIES_MAX: usize = 1024;
 
 /// Why a copy is refused in its turn.
 #[derive(Debug, thiserror::Error)]
-enum Fault {
+pub(crate) enum Fault {
     #[error(transparent)]
     Import(Box<dyn std::error::Error>),
     #[error("a slot does not follow the one before")]

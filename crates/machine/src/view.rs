@@ -30,6 +30,9 @@ pub struct View {
     pub deposits: Deposits,
     pub stored_losses: crate::StoredLosses,
     pub leases: crate::Leases,
+    pub beats: crate::Beats,
+    /// Stored, but each replica's own.
+    pub waypoints: crate::Waypoints,
     /// Only the first log has any.
     pub accounts: Arc<Accounts>,
     pub vaults: crate::Vaults,

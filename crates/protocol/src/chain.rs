@@ -358,7 +358,7 @@ impl Chain {
                     self.provisions.has_standing_order &= order.value.keeps_standing_order();
                     claims.push(order.claim(self.provisions.owner_key));
                 }
-                claims.extend(value.entrustment.map(|it| self.entrustment(value.server, it)));
+                claims.extend(self.entrustment(value.server, value.entrustment));
                 (loss, copied, self.provisions.standby) = (value.number, Some(value.copied), None);
                 (value.version, Some((value.server, value.key)))
             }

@@ -190,6 +190,13 @@ impl Channels {
         self.named.contains_key(&position)
     }
 
+    /// Takes the name in that slot from its row, whose hash stays the same.
+    pub(crate) fn strip_at(&mut self, position: u64) {
+        if let Some(id) = self.named.get(&position) {
+            self.rows.update(&id.key(), |row| *row = row.stripped().unwrap_or_else(|| row.clone()));
+        }
+    }
+
     /// Whether the list can take `entry`, which is a moderator's in the group-wide stream.
     pub(crate) fn allow(&self, entry: &Entry, group: GroupId) -> Result<(), Refusal> {
         let is_listed = entry.channel(group).is_some_and(|id| self.get(id).is_some());

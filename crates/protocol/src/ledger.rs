@@ -159,6 +159,7 @@ impl Ledger {
         if state.settings.is_named_at(slot) {
             std::sync::Arc::make_mut(&mut state.settings).strip_at(slot);
         }
+        state.channels.strip_at(slot);
         for user in state.names.users_in(slot..slot + 1) {
             state.roster.update(user, |row| *row = row.stripped().unwrap_or_else(|| row.clone()));
         }

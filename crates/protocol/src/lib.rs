@@ -22,6 +22,7 @@ mod decoder;
 mod disputes;
 mod effects;
 mod ending;
+mod entrustment;
 mod entry;
 mod evidence;
 mod excerpt;
@@ -100,6 +101,7 @@ pub use codec::{
 pub use contact::Contact;
 pub use counts::Counts;
 pub use ending::Ending;
+pub use entrustment::Entrustment;
 pub use entry::{Addressed, Class, Content, Entry, EntryHashes, Positions, Salt};
 pub use evidence::{Evidence, EvidenceError, Finding, Precedents};
 pub use excerpt::HeadPath;

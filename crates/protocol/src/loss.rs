@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::codec::tagged;
 use crate::ending::extended;
 use crate::{
-    Chain, Claim, Content, Ending, GroupId, Hash, Overruling, PublicKey, RECORD_VERSION, SecretKey,
-    Settlement, Signature, Signed, Tag, Tenure, Time, hash,
+    Chain, Content, Ending, Entrustment, GroupId, Hash, Overruling, PublicKey, RECORD_VERSION,
+    Settlement, Signed, Tenure, Time,
 };
 
 /// How far a loss number may be above its record's index. With the limit on records, this keeps every
@@ -81,8 +81,7 @@ pub struct Loss {
     pub copied: Time,
     /// Without one the record is *weak*, and rests on the standing order.
     pub order: Option<Signed<LossOrder>>,
-    /// See [`Chain::entrust`].
-    pub entrustment: Option<Signature>,
+    pub entrustment: Entrustment,
 }
 
 /// The chain's owner, where a copy is from before they became that.
@@ -165,22 +164,7 @@ impl Chain {
             number,
             copied,
             order,
-            entrustment: None,
-        }
-    }
-
-    /// The last `tenure`'s word that `server` has a whole copy for a handoff. If the source is lost
-    /// before its release is known, the owner can have the group go on there.
-    pub fn entrust(&self, server: PublicKey, tenure: &SecretKey) -> Signature {
-        tenure.sign_digest(&hash(Tag::Entrustment, &self.order(server)))
-    }
-
-    /// That `signature` is that word.
-    pub fn entrustment(&self, server: PublicKey, signature: Signature) -> Claim {
-        Claim {
-            key: self.current().key,
-            digest: hash(Tag::Entrustment, &self.order(server)),
-            signature,
+            entrustment: Entrustment::None,
         }
     }
 
@@ -227,7 +211,12 @@ impl Chain {
         };
         (last + 1..=self.loss_number_max()).contains(&loss.number)
             && loss.order.as_ref().is_none_or(|it| is_due(&it.value))
-            && (self.may_declare_loss(loss.server, loss.order.is_some())
-                || loss.order.is_some() && loss.entrustment.is_some())
+            && match loss.entrustment {
+                Entrustment::None => self.may_declare_loss(loss.server, loss.order.is_some()),
+                word => {
+                    self.entrustment(loss.server, word).is_some()
+                        && (loss.order.is_some() || self.may_declare_loss(loss.server, false))
+                }
+            }
     }
 }

@@ -23,6 +23,7 @@
 mod allowances;
 mod arranging;
 pub mod backup;
+pub mod beat;
 mod bookings;
 mod checkpoints;
 mod config;

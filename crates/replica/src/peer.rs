@@ -81,7 +81,7 @@ pub enum PeerRequest {
     Runs { tick: Option<Signed<guildhall_protocol::Tick>> },
     /// By a source, to a standby that has no room: commits that purge, each as a run of its own.
     Purges { tenure: TenureId, attempt: u64, runs: Vec<Run> },
-    /// By a standby or a handoff's target, to its source: a block that it has lost.
+    /// By a standby or a handoff's target, to its source, or by a stopped server to its standby: a block that it has lost.
     Block { group: GroupId, stream: StreamId, index: u64 },
     /// By a handoff's source: who must still wait in slow mode.
     Waits { tenure: TenureId, attempt: u64, waits: Vec<guildhall_machine::Wait> },
@@ -122,6 +122,11 @@ pub enum PeerRequest {
     Leaves { servers: Vec<PublicKey>, root: Hash, held: Hash, from: u32 },
     /// By a handoff's source, after each offer: the group's lease, if it has one.
     Inherit { tenure: TenureId, attempt: u64, row: Option<guildhall_machine::HolderRow> },
+    /// By an authority, to a standby, for all the groups of one log.
+    Beat(crate::beat::Beat),
+    /// By the server of a tenure that began with `record` and has stopped, to its standby: what follows these heads?
+    /// Some streams have more `waiting`, up to that size.
+    Shortfall { tenure: TenureId, record: Hash, heads: Vec<Head>, waiting: Vec<(StreamId, u64)> },
 }
 
 #[doc(hidden)]
@@ -178,8 +183,8 @@ pub enum ReplicaRequest {
     Reaches { tenure: TenureId, attempt: u64 },
     /// Take the attempt's steps in the leader's place.
     StandIn { tenure: TenureId, attempt: u64 },
-    /// By the leader, which gets no answer from this standby: feed it while the call is open.
-    Feed { tenure: TenureId, standby: Hint },
+    /// By the leader, which gets no answer from this standby: feed it that log's groups while the call is open.
+    Feed { log: u8, standby: Hint },
     /// Answer once the authorities that follow this replica have acted on its key changes.
     SpreadKeys,
     /// How much did the groups hold when the server first had shares of memory?
@@ -282,6 +287,16 @@ pub enum PeerFrame {
     Leaves {
         added: Vec<Hash>,
         removed: Option<Vec<Hash>>,
+    },
+    /// The answer to a beat, with the copies that do not bear their stamps.
+    Beaten {
+        receipt: crate::beat::Receipt,
+        behind: Vec<TenureId>,
+    },
+    /// With these runs the asker has a whole cut, if `is_whole`.
+    Shortfall {
+        runs: Vec<Part>,
+        is_whole: bool,
     },
 }
 

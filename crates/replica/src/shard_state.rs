@@ -7,7 +7,9 @@ use std::sync::{Arc, OnceLock};
 use guildhall_host::{Duties, Host};
 use guildhall_machine::footprint::Footprint;
 use guildhall_machine::history::{Archive, Reach, ReadError, Search};
-use guildhall_machine::{Changes, Folded, Manifest, Process, TenureId, View};
+use guildhall_machine::{
+    Changes, Folded, Group, Manifest, Phase, Process, TenureId, TenureState, View, diff,
+};
 use guildhall_protocol::{Hint, Salt};
 use guildhall_store::{Key, Space};
 use guildhall_tail::{Fanout, Hub, Hubs, Wakes};
@@ -50,6 +52,8 @@ pub struct ShardState {
     footprint: Mutex<Footprint>,
     /// Changes whenever a tenure changes phase.
     pub phases: watch::Sender<()>,
+    /// See [`Self::unsettled`].
+    unsettled: Mutex<BTreeSet<TenureId>>,
     /// While this replica leads: takes the tenures that may have homes to tell of their chain.
     pub untold: Mutex<Option<mpsc::UnboundedSender<TenureId>>>,
     /// While this replica leads: those homes that do not answer.
@@ -100,6 +104,9 @@ impl ShardState {
             checkpoints: Checkpoints::new(&archive, &view),
             archive,
             footprint: Footprint::default().after(&View::default(), &view).into(),
+            unsettled: Mutex::new(
+                view.groups.values().filter(|it| is_unsettled(it)).map(|it| it.id()).collect(),
+            ),
             views: watch::Sender::new(Arc::new(view)),
             phases: watch::Sender::new(()),
             untold: Mutex::default(),
@@ -132,6 +139,12 @@ impl ShardState {
 
     pub fn views(&self) -> watch::Receiver<Arc<View>> {
         self.views.subscribe()
+    }
+
+    /// The tenures that are in a handoff or have stopped. It is up to date once [`Self::phases`] has changed.
+    pub fn unsettled(&self) -> Vec<Arc<TenureState>> {
+        let (ids, view) = (self.unsettled.lock().clone(), self.view());
+        ids.iter().filter_map(|id| Some(view.groups.get(id)?.tenure.clone())).collect()
     }
 
     /// About what the latest view keeps in memory.
@@ -195,6 +208,12 @@ impl ShardState {
             std::mem::swap(view, &mut old);
             wake_tails(&self.hubs, &self.fanout, view, &changes);
         });
+        for (id, _, group) in diff(&old.groups, &self.view().groups) {
+            match group.is_some_and(|it| is_unsettled(it)) {
+                true => self.unsettled.lock().insert(*id),
+                false => self.unsettled.lock().remove(id),
+            };
+        }
         if changes.reset || !changes.phases.is_empty() {
             self.phases.send_replace(());
         }
@@ -270,6 +289,10 @@ impl ShardState {
         let read = self.host.threads.history(async move { read(&state.archive, Reach::Bulk) });
         self.unless_given_up(read).await
     }
+}
+
+fn is_unsettled(group: &Group) -> bool {
+    !matches!(group.tenure.phase, Phase::Serving | Phase::Standby)
 }
 
 /// Tells the hubs of a log what a new view changed.

@@ -158,7 +158,8 @@ impl GroupStatus {
         view.groups.iter().filter_map(|(id, group)| {
             let (status, unfolded) =
                 (Self::of(group)?, view.unfolded_commits.get(id).unwrap_or(&0));
-            Some(Self { commits: status.commits + unfolded, ..status })
+            let copied = status.copied.max(view.last_cut(group).date());
+            Some(Self { commits: status.commits + unfolded, copied, ..status })
         })
     }
 
@@ -182,32 +183,19 @@ impl GroupStatus {
                 "released, waiting for the target to activate"
             }
             Phase::Released { .. } => "released, kept until all the target's replicas have it",
-            Phase::Halted(Halt::LongerChain) => {
-                "stood down: shown a later chain than this data has"
-            }
-            Phase::Halted(Halt::Restored { .. }) => {
-                "held: its data is a backup, or a witness has shown that its disks went back, so later \
-                 commits, purges and bans may be missing"
-            }
-            Phase::Halted(Halt::Held(_)) => {
-                "held: fewer than two replicas had data of their own, as after a restore, so later \
-                 commits, purges and bans may be missing"
-            }
-            Phase::Halted(Halt::Failed(_)) => {
-                "held: one of its commands met a bug in this program, which the log names. Nothing is lost"
-            }
-            Phase::Halted(Halt::Disputed) => "disputed: shown a rival branch of its chain",
-            Phase::Halted(Halt::FormerStandby | Halt::FormerTarget(_)) => {
-                "stopped: a former standby's or target's copy, which may have commits that the group has lost"
-            }
-            Phase::Halted(Halt::LostCommits) => "stopped: shown a head that it signed and has lost",
+            Phase::Halted(halt) => cause_of(halt),
         };
         let target = tenure.outgoing().map(|attempt| &attempt.target);
         let other = target.or(tenure.source());
         Some(Self {
             group: tenure.id.group,
             tenure: tenure.id.number,
-            phase: phase.into(),
+            phase: match tenure.is_veiled() {
+                true => format!(
+                    "{phase}; it is kept only for hidden circles, so its owner cannot reopen it alone"
+                ),
+                false => phase.into(),
+            },
             other_server: other.map(|hint| hint.server),
             commits: group.streams.values().map(|stream| stream.size()).sum(),
             copied: match tenure.phase {
@@ -218,6 +206,29 @@ impl GroupStatus {
     }
 }
 
+fn cause_of(halt: &Halt) -> &'static str {
+    match halt {
+        Halt::LongerChain => "stood down: shown a later chain than this data has",
+        Halt::Restored { .. } => {
+            "held: its data is a backup, or a witness has shown that its disks went back, so later \
+                 commits, purges and bans may be missing"
+        }
+        Halt::Held(_) => {
+            "held: fewer than two replicas had data of their own, as after a restore, so later \
+                 commits, purges and bans may be missing"
+        }
+        Halt::Failed(_) => {
+            "held: one of its commands met a bug in this program, which the log names. Nothing is lost"
+        }
+        Halt::Disputed => "disputed: shown a rival branch of its chain",
+        Halt::FormerStandby | Halt::FormerTarget(_) => {
+            "stopped: a former standby's or target's copy, which may have commits that the group has lost"
+        }
+        Halt::Veiled(halt) => cause_of(halt),
+        Halt::LostCommits => "stopped: shown a head that it signed and has lost",
+    }
+}
+
 impl Server {
     /// Each log's whole state, for tests that compare replicas.
     #[doc(hidden)]
@@ -225,17 +236,34 @@ impl Server {
         self.replica.shards.iter().map(|shard| shard.view().fields()).collect()
     }
 
-    /// The replica's status.
-    pub fn status(&self) -> Status {
-        let logs: Vec<_> = self.replica.shards.iter().map(|shard| shard.status()).collect();
-        let views: Vec<_> = self.replica.shards.iter().map(|shard| shard.view()).collect();
-        let groups = || views.iter().flat_map(|view| view.groups.values());
-        let is_healthy = |log: &guildhall_log::Status| {
+    /// [`Status::serving`], which looks at no group.
+    pub fn is_serving(&self) -> bool {
+        let is_healthy = |log: guildhall_log::Status| {
             log.available
                 && !matches!(log.phase, guildhall_log::Phase::DiskTrouble { .. })
                 // Until it votes again, the restart of another would stop the server.
                 && !log.voted_out().any(|it| it == self.replica.config.replica)
         };
+        self.replica.shards.iter().map(|shard| shard.status()).all(is_healthy)
+            && !self.draining.load(Ordering::Relaxed)
+            && self.replica.yields().is_none()
+    }
+
+    /// [`Status::holds_every_group`], which stops at the first group that is served or held.
+    pub fn holds_every_group(&self) -> bool {
+        let views = Vec::from_iter(self.replica.shards.iter().map(|shard| shard.view()));
+        let groups =
+            || views.iter().flat_map(|view| view.groups.values().map(move |it| (it, view)));
+        let place = (self.replica.config.key.public(), self.replica.shards[0].log.now());
+        !groups().any(|(it, _)| it.tenure.governs())
+            && groups().any(|(it, view)| Stop::of(it, view, place, false) == Some(Stop::Held))
+    }
+
+    /// The replica's status.
+    pub fn status(&self) -> Status {
+        let logs: Vec<_> = self.replica.shards.iter().map(|shard| shard.status()).collect();
+        let views: Vec<_> = self.replica.shards.iter().map(|shard| shard.view()).collect();
+        let groups = || views.iter().flat_map(|view| view.groups.values());
         let (own, now) = (self.replica.config.key.public(), self.replica.shards[0].log.now());
         let stops = Vec::from_iter(views.iter().flat_map(|view| {
             let groups = view.groups.values();
@@ -256,9 +284,7 @@ impl Server {
             build: Build::current(),
             replica: self.replica.config.replica,
             address: self.replica.config.replicas[self.replica.config.replica].clone(),
-            serving: logs.iter().all(is_healthy)
-                && !self.draining.load(Ordering::Relaxed)
-                && self.replica.yields().is_none(),
+            serving: self.is_serving(),
             unfit: self.replica.unfit(),
             logs,
             disk: self.replica.space.status(),

@@ -2,7 +2,8 @@
 //!
 //! A copy keeps text that may be purged elsewhere, so it must go as soon as it can. But it may be all
 //! that is left of some commits, and then it must stay. One that stays is *shelved*: it takes no more
-//! commits, and loses what the group purges.
+//! commits, and loses what the group purges. If it stays only for hidden circles it is *veiled*, when it
+//! would else have been erased, so that the owner cannot tell the two apart.
 
 /// What a copy is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -19,6 +20,8 @@ pub enum Stage {
     Released,
     /// It has stopped, or was shelved.
     Shelved,
+    /// The same, and its owner is answered as if it were erased.
+    Veiled,
 }
 
 /// What the group's chain says since the copy's own ends.
@@ -43,6 +46,8 @@ pub enum Question {
     IsSafe,
     /// Does that server have every commit and every text of this copy?
     IsCovered,
+    /// Does it have all of that which the owner may know of?
+    IsHidden,
 }
 
 /// What is known of one copy. A question that has no answer yet is `None`.
@@ -53,6 +58,7 @@ pub struct Facts {
     is_abandoned: Option<bool>,
     is_safe: Option<bool>,
     is_covered: Option<bool>,
+    is_hidden: Option<bool>,
 }
 
 /// What to do with a copy.
@@ -64,6 +70,8 @@ pub enum Fate {
     Ask(Question),
     /// Make it [`Stage::Shelved`].
     Shelve,
+    /// Make it [`Stage::Veiled`].
+    Veil,
     /// Erase it, with its key.
     Erase,
 }
@@ -71,7 +79,7 @@ pub enum Fate {
 impl Facts {
     /// Before any question is asked.
     pub fn new(stage: Stage, course: Course) -> Self {
-        Self { stage, course, is_abandoned: None, is_safe: None, is_covered: None }
+        Self { stage, course, is_abandoned: None, is_safe: None, is_covered: None, is_hidden: None }
     }
 
     /// With an answer. The operator's word to drop a copy stands for a yes to [`Question::IsCovered`].
@@ -81,6 +89,7 @@ impl Facts {
             Question::IsAbandoned => &mut self.is_abandoned,
             Question::IsSafe => &mut self.is_safe,
             Question::IsCovered => &mut self.is_covered,
+            Question::IsHidden => &mut self.is_hidden,
         } = Some(answer);
         self
     }
@@ -98,12 +107,15 @@ impl Facts {
             (Partial | Promised | Held, Stays) => {
                 given(IsAbandoned, self.is_abandoned, Fate::Erase)
             }
-            (Standby | Released | Shelved, Stays) => Fate::Keep,
+            (Standby | Released | Shelved | Veiled, Stays) => Fate::Keep,
             (Partial, _) | (Standby | Promised, Dismissed | Moved) => Fate::Erase,
             (Standby | Promised, Lost) => Fate::Shelve,
             (Held | Released, Dismissed | Moved) => once_safe(Fate::Erase),
             (Held | Released, Lost) => once_safe(Fate::Shelve),
-            (Shelved, _) => once_safe(given(IsCovered, self.is_covered, Fate::Erase)),
+            (Shelved, _) if self.is_covered == Some(false) => {
+                once_safe(given(IsHidden, self.is_hidden, Fate::Veil))
+            }
+            (Shelved | Veiled, _) => once_safe(given(IsCovered, self.is_covered, Fate::Erase)),
         }
     }
 }

@@ -3,7 +3,7 @@
 import { check } from "../lie.js";
 import { hash } from "../rules/hashes.js";
 import { signatureHolds, signedBy } from "../rules/keys.js";
-import type { ChainRecord, LossOrder, Overruling, Settlement } from "../wire/records.js";
+import type { ChainRecord, Entrustment, LossOrder, Overruling, Settlement } from "../wire/records.js";
 import { type Hash, type Key, RECORD_VERSION } from "../wire/state.js";
 import type { Chain, Tenure } from "./chain.js";
 
@@ -93,25 +93,39 @@ function isUndismissedStandby({ records }: Chain, server: Key): boolean {
   return standby === server;
 }
 
+/** Whether `word` was given for `server`, as a check that may be put off. Null if there is none. */
+function entrusting(chain: Chain, server: Key, word: Entrustment): (() => boolean) | null {
+  if (word.kind === "None") return null;
+  const records = word.kind === "Last" ? chain.records : chain.records.slice(0, word.records);
+  const begun = records.filter(({ kind }) => kind === "Genesis" || kind === "Handoff" || kind === "Loss").length;
+  const [giver, last] = [chain.tenures[begun - 1], records.at(-1)];
+  check(
+    giver !== undefined && last !== undefined && (word.kind === "Last" || giver.loss < chain.current.loss),
+    "Chain.Link",
+  );
+  const handoff = { version: RECORD_VERSION, group: chain.group, previous: hash.record(last), tenure: begun, server };
+  return () => signatureHolds(giver.key, hash.entrustment(handoff), word.kind === "Last" ? word.value : word.signature);
+}
+
 function loss(chain: Chain, record: Of<"Loss">): Step {
-  const { group, last, provisions, tenures, current } = chain;
+  const { provisions, tenures, current } = chain;
   const { tenure, server, key, number, copied, order, entrustment } = record.value;
+  const isEntrusted = entrusting(chain, server, entrustment);
   const [{ owner, owner_key }, { overrules, settles }] = [giverOf(order?.value, chain), { ...order?.value }];
   const isNumbered = number > current.loss && number <= chain.records.length + LOSS_LEAD_MAX;
   check(tenure === tenures.length && isNumbered && !(overrules && settles), "Chain.Link");
   if (order) {
     const due = hash.lossOrder(plainLossOrder(chain, server));
     const hasCopy =
-      entrustment !== null || isUndismissedStandby(chain, server) || tenures.some((it) => it.server === server);
+      isEntrusted !== null || isUndismissedStandby(chain, server) || tenures.some((it) => it.server === server);
     check(hasCopy && hash.lossOrder({ ...order.value, overrules: null, settles: null }) === due, "Chain.Link");
   } else {
     check(provisions.has_standing_order && !provisions.standby && current.server === server, "Chain.Link");
   }
-  const handoff = { version: RECORD_VERSION, group, previous: last, tenure, server };
   const holds = () =>
     signedBy(server, hash.loss, record) &&
     (!order || signedBy(owner_key, hash.lossOrder, order)) &&
-    (entrustment === null || signatureHolds(current.key, hash.entrustment(handoff), entrustment));
+    (isEntrusted?.() ?? true);
   const begins = { server, key, loss: number, copied };
   const has_standing_order =
     provisions.has_standing_order && (overrules?.has_standing_order ?? settles?.keeps_standing_order ?? true);

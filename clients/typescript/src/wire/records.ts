@@ -41,6 +41,12 @@ export const LossOrder = reshaped(
   ({ overrules, settles, ...first }) => ({ ...first, rest: [overrules, settles ?? undefined] as const }),
 );
 export type LossOrder = Infer<typeof LossOrder>;
+const Entrustment = variants({
+  None: {},
+  Last: { value: Signature },
+  Earlier: { records: u32, signature: Signature },
+});
+export type Entrustment = Infer<typeof Entrustment>;
 export const Loss = struct({
   version: u8,
   group: Hash,
@@ -51,7 +57,7 @@ export const Loss = struct({
   number: u32,
   copied: u32,
   order: option(signed(LossOrder)),
-  entrustment: option(Signature),
+  entrustment: Entrustment,
 });
 export const Provision = variants({
   StandingOrder: { value: bool },

@@ -193,7 +193,7 @@ impl Authority {
             .get(&group)
             .filter(|it| known.chain.appointment() == Some(it.appointment));
         Ok(Frame::Lag {
-            lag_s: copy.and_then(|it| it.lag_s(now, since, owners_clock)),
+            lag_s: copy.and_then(|it| shard.view().lag_s(&it, (now, since), owners_clock)),
             witness: row.and_then(|it| Some(it.standby.witnesses()?.last()?.server)),
             is_signed_ahead: leases
                 .orders

@@ -10,7 +10,7 @@ use guildhall_machine::{Command, Known, TargetStep, TenureId, TenureState};
 use guildhall_protocol::{Chain, ChainPart, Endorsement, Frame, Hint, Record, Request, Signed};
 use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
 use guildhall_replica::{Answer, Floor, Load};
-use guildhall_tenure::fate::Course;
+use guildhall_tenure::fate::{Course, Facts, Fate, Question, Stage};
 use tokio::time::{Instant, sleep};
 
 use crate::peers::Peer;
@@ -64,18 +64,21 @@ async fn ask_source(local: &LocalTenure, attempt: u64, source: &Hint) {
         let filed = replica.known(id.group).map(|known| Known::clone(&known));
         let judged = |known: Known| Some((has_passed_by(&known.chain, &tenure)?, known));
         let judged = shown.into_iter().chain(filed).find_map(judged);
-        let even_ready = judged.as_ref().map_or(is_dead, |(has_passed, _)| *has_passed);
+        let is_promised = tenure.incoming().is_some_and(|copy| copy.ready.is_some());
+        let is_in_the_way =
+            !(replica.space.has_room(Floor::Additions) && replica.memory.has_room());
+        // Until it has promised, this server may give the copy up by itself.
+        let is_given_up = !is_promised && (is_in_the_way || heard.elapsed() > ABANDONED);
+        let passed = judged.as_ref().filter(|(has_passed, _)| *has_passed).map(|it| &it.1);
+        let course = passed.map_or(Course::Stays, |known| tenure.course_past(&known.chain));
+        let fate = Facts::new(if is_promised { Stage::Promised } else { Stage::Partial }, course)
+            .answered(Question::IsAbandoned, is_dead && judged.is_none() || is_given_up)
+            .fate();
         // The log goes by the filed chain in whether to shelve the copy.
-        if let Some((true, known)) = &judged
-            && tenure.course_past(&known.chain) == Course::Lost
-        {
+        if let Some(known) = passed.filter(|_| course == Course::Lost) {
             let _ = give_way(local, attempt, known).await;
             continue;
         }
-        let is_in_the_way = !(replica.space.has_room(Floor::Additions)
-            && replica.memory.has_room())
-            && tenure.incoming().is_some_and(|copy| copy.ready.is_none());
-        let is_promised = tenure.incoming().is_some_and(|copy| copy.ready.is_some());
         match is_promised && heard.elapsed() > STALLED {
             true => duty.failed(
                 "nothing comes from its old server; the group's owner can repeat `guildhall handoff`, or, if that \
@@ -83,8 +86,8 @@ async fn ask_source(local: &LocalTenure, attempt: u64, source: &Hint) {
             ),
             false => duty.worked(),
         }
-        if even_ready || is_in_the_way || !is_promised && heard.elapsed() > ABANDONED {
-            let _ = discard(local, attempt, even_ready).await;
+        if fate == Fate::Erase {
+            let _ = discard(local, attempt, is_promised).await;
             heard = Instant::now();
         }
     }

@@ -1,17 +1,17 @@
-//! Keeps a group's standby supplied, with a handoff's sender. Nothing waits for this but the
+//! Brings one group's standby level, with a handoff's sender. Nothing waits for this but the
 //! last remains of spent circles.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join;
-use guildhall_flow::CALL_LIMIT;
-use guildhall_host::Lane;
-use guildhall_machine::{Ancestry, Command, Group, Misdated, NextStep, Taken};
+use guildhall_flow::{CALL_LIMIT, UPKEEP_PERIOD, WAIT_LIMIT, backoff};
+use guildhall_host::{Duty, Lane};
+use guildhall_machine::{Ancestry, Command, Group, Misdated, NextStep, Taken, diff};
 use guildhall_protocol::{Chain, HandoffOutcome, Hint, StreamId, Time};
 use guildhall_replica::peer::{PeerFrame, PeerRequest};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::courier::{Courier, Failure, Pace, again};
 use super::foretelling::Foreteller;
@@ -25,86 +25,156 @@ use crate::peers::Peer;
 /// Between two cuts of a busy group. One request then holds a cut of 2 MB/s, and lands whole.
 pub(super) const CUT_PERIOD: Duration = Duration::from_millis(250);
 
-pub(super) struct Feed {
+/// The standby that is to be fed with `group`. A handoff to it takes its copy over.
+pub(super) fn standby_of(Group { tenure, .. }: &Group) -> Option<&Hint> {
+    let target = tenure.outgoing().map(|attempt| attempt.target.server);
+    tenure.standby().filter(|it| tenure.governs() && target != Some(it.server))
+}
+
+/// Whether a standby that has the view `old` lacks anything of `new`.
+pub(super) fn has_news(old: &Group, new: &Group) -> bool {
+    old.tenure.chain.last() != new.tenure.chain.last()
+        || new.tenure.refusals.since(&old.tenure.refusals).next().is_some()
+        || diff(&old.streams, &new.streams)
+            .any(|(_, old, new)| old.map(|it| it.size()) != new.map(|it| it.size()))
+}
+
+pub struct Feed {
     local: LocalTenure,
-    /// The standby gets each record before the commits that follow it, so a longer chain has a new feed.
     chain: Arc<Chain>,
     standby: Hint,
     /// Halved whenever it says that it is busy.
     requests_max: usize,
     /// How far purges have been sent ahead, while it has no room.
     relieved: Searched,
+    /// `None` until the standby has said what it has, and after any failure.
+    session: Option<Session>,
+    /// While turns fail: how many have.
+    failing: Option<(u32, Duty)>,
+    /// The view that the last turn has brought the standby, unless it failed.
+    pub(super) sent: Option<Arc<Group>>,
 }
 
-/// What a standby says that it has.
-pub(super) struct Held {
+struct Session {
     attempt: u64,
-    sizes: Vec<(StreamId, u64)>,
-    is_whole: bool,
+    courier: Arc<Courier>,
+    /// What the standby was told of the commits' ages, and of the runs that it has.
+    told: Option<Vec<Misdated>>,
+    runs: Option<Ancestry>,
+    /// What the last timed cut has shown.
+    timed: Option<Time>,
+}
+
+/// What a [line](super::line) knows as a turn begins.
+pub(super) struct Turn {
+    /// The last view that the standby has taken.
+    pub level: Option<Arc<Group>>,
+    /// The log's time at the line's last moment.
+    pub ticked: Time,
+    /// The line's beats do not hold for the group.
+    pub is_late: bool,
+    /// A feed takes one while it begins.
+    pub beginnings: Arc<Semaphore>,
 }
 
 impl Feed {
-    pub fn new(local: LocalTenure, chain: Arc<Chain>, standby: Hint) -> Self {
-        Self { local, chain, standby, requests_max: REQUESTS_MAX, relieved: Searched::new() }
+    pub(super) fn new(local: LocalTenure, group: &Group, standby: Hint) -> Self {
+        let (chain, (relieved, session, failing, sent)) =
+            (group.tenure.chain.clone(), Default::default());
+        Self { local, chain, standby, requests_max: REQUESTS_MAX, relieved, session, failing, sent }
     }
 
-    /// `None` if the standby does not answer, or takes no copy now.
-    pub async fn ask(&self) -> Option<Held> {
-        let (replica, records) = (self.local.replica(), self.chain.records().to_vec());
-        let request =
-            PeerRequest::Follow { group: self.local.id.group, records, source: replica.card() };
-        match Peer::new(replica, &self.standby).ask(&request, Lane::Copy, CALL_LIMIT).await? {
-            PeerFrame::Following { attempt, sizes, is_whole } => {
-                Some(Held { attempt, sizes, is_whole })
+    /// Sends one cut, and waits until the next may follow.
+    pub(super) async fn take_turn(&mut self, turn: Turn) {
+        let session = self.session.take().zip(turn.level.clone());
+        let place = if session.is_none() { turn.beginnings.acquire().await.ok() } else { None };
+        let began = Instant::now();
+        let sent = {
+            let mut send = Box::pin(self.send(session, &turn));
+            let quick = timeout(UPKEEP_PERIOD, &mut send).await;
+            // A long copy must not hold up the others.
+            drop(place);
+            if let Ok(sent) = quick { sent } else { send.await }
+        };
+        let cause = match sent {
+            Ok(()) => {
+                self.failing = None;
+                return sleep_until(began + CUT_PERIOD).await;
             }
-            _ => None,
-        }
-    }
-
-    /// Goes on from what is `held`, and calls `on_cut` for each cut that is taken. Returns why it failed.
-    pub async fn run(&mut self, held: Held, on_cut: impl FnMut()) -> String {
-        let Err(failure) = self.send(held, on_cut).await;
-        match failure {
-            Failure::Again(cause) => cause,
-            Failure::Final(outcome) => outcome.to_string(),
-            Failure::Busy => {
+            Err(Failure::Again(cause)) => cause,
+            Err(Failure::Final(outcome)) => outcome.to_string(),
+            Err(Failure::Busy) => {
                 self.requests_max = self.requests_max.div_ceil(2);
                 "it is busy".into()
             }
+        };
+        drop(turn);
+        let (group, duties) = (self.local.id.group, &self.local.shard().state.duties);
+        let name = format!("feed the standby {:.12} of group {group}", self.standby.server);
+        let (failures, duty) = self.failing.get_or_insert_with(|| (0, duties.take_on(name)));
+        *failures += 1;
+        if *failures > 1 && failures.is_power_of_two() {
+            tracing::warn!(%group, cause, "the standby is falling behind");
         }
+        duty.failed(cause);
+        let random = self.local.replica().host.random.below(u64::MAX);
+        sleep(CUT_PERIOD + backoff(*failures, WAIT_LIMIT, random)).await;
+    }
+
+    /// Asks the standby what it has.
+    async fn begin(&self) -> Result<(Session, Sender), Failure> {
+        let (replica, records) = (self.local.replica(), self.chain.records().to_vec());
+        let request =
+            PeerRequest::Follow { group: self.local.id.group, records, source: replica.card() };
+        let answer = Peer::new(replica, &self.standby).ask(&request, Lane::Copy, CALL_LIMIT).await;
+        let Some(PeerFrame::Following { attempt, sizes, is_whole }) = answer else {
+            return Err(again(
+                "it does not answer, or takes no copy now; if that lasts, the group's owner can run `guildhall standby dismiss`",
+            ));
+        };
+        let courier = Courier::new(replica.clone(), &self.standby, (self.local.id.next(), attempt));
+        let session =
+            Session { attempt, courier: courier.into(), told: None, runs: None, timed: None };
+        let mut sender = self.sender(&session, sizes);
+        sender.is_kept_whole = is_whole;
+        Ok((session, sender))
+    }
+
+    fn sender(&self, session: &Session, held: Vec<(StreamId, u64)>) -> Sender {
+        let (names, held) = ((self.local.clone(), session.attempt), held.into_iter().collect());
+        Sender::new(names, session.courier.clone(), held, self.requests_max)
     }
 
     async fn send(
         &mut self,
-        Held { attempt, sizes, is_whole }: Held,
-        on_cut: impl FnMut(),
-    ) -> Result<Infallible, Failure> {
-        let (local, replica) = (self.local.clone(), self.local.replica().clone());
-        let courier = Arc::new(Courier::new(replica, &self.standby, (local.id.next(), attempt)));
-        courier.patience.note_progress();
-        let held = sizes.into_iter().collect();
-        let mut sender = Sender::new((local, attempt), courier.clone(), held, self.requests_max);
-        sender.is_kept_whole = is_whole;
-        let send = async {
-            if !is_whole {
-                self.send_bulk(&mut sender, &courier, attempt).await?;
+        session: Option<(Session, Arc<Group>)>,
+        turn: &Turn,
+    ) -> Result<(), Failure> {
+        let (mut session, mut sender, before) = match session {
+            Some((session, level)) => {
+                let mut sender = self.sender(&session, Vec::new());
+                sender.go_on_from(level.clone());
+                (session, sender, Some(level))
             }
-            self.send_cuts(&mut sender, &courier, attempt, on_cut).await
+            None => self.begin().await.map(|(session, sender)| (session, sender, None))?,
         };
-        let Err(failure) = tokio::select! {
+        let (courier, attempt) = (session.courier.clone(), session.attempt);
+        courier.patience.note_progress();
+        let sent = tokio::select! {
             biased;
-            failed = send => failed,
+            sent = self.send_cut(&mut sender, &mut session, before, turn) => sent,
             () = courier.watch() => unreachable!("it never ends"),
         };
         drop(sender);
-        if matches!(failure, Failure::Final(HandoffOutcome::NoRoom)) {
+        if matches!(sent, Err(Failure::Final(HandoffOutcome::NoRoom))) {
             let (group, _) = self.cut().await?;
             let relief = Relief { local: &self.local, courier: &courier, attempt };
             relief.send(&group, &mut self.relieved).await?;
         } else {
             self.relieved.clear();
         }
-        Err(failure)
+        (self.sent, self.session) = (Some(sent?), Some(session));
+        Ok(())
     }
 
     /// The group with all that was saved before the time beside it.
@@ -198,68 +268,78 @@ impl Feed {
         Ok(())
     }
 
-    async fn send_cuts(
+    /// Sends what the group has added since the view `before`, and returns the view that has landed.
+    async fn send_cut(
         &self,
         sender: &mut Sender,
-        courier: &Courier,
-        attempt: u64,
-        mut on_cut: impl FnMut(),
-    ) -> Result<Infallible, Failure> {
-        let (mut sent, mut timed) = (None::<Arc<Group>>, None);
-        // What the standby was told of the commits' ages, and of the runs that it has.
-        let (mut told, mut runs) = (None, None::<Ancestry>);
-        loop {
-            let began = Instant::now();
-            let now = self.local.glance().ok_or_else(|| again("the group has gone"))?;
-            let shown = now.group.shown_date(now.time);
-            let is_shown = timed.replace(shown) != Some(shown);
-            let is_sent = sent.as_ref().is_some_and(|sent| Arc::ptr_eq(sent, &now.group));
-            drop(now);
-            if is_shown || !is_sent {
-                // The lag goes by the cuts that are timed, so none that a circle has caused is.
-                let taken =
-                    if is_shown { Some(self.ask_time(courier, attempt).await?) } else { None };
-                let (group, time) = self.cut().await?;
-                let misdated = self.misdated(&group);
-                if told.replace(misdated.clone()).as_ref() != Some(&misdated) {
-                    let ancestry =
-                        runs.clone().unwrap_or_else(|| group.tenure.ancestry.without_runs());
-                    self.send_dates(courier, attempt, (misdated.clone(), ancestry)).await?;
-                }
-                let then = NextStep::Cut { heads: group.heads_digest(), time, taken };
-                let heads = sign_heads(sent.as_deref(), &group);
-                let waits = match sent.replace(group.clone()) {
-                    Some(before) => Vec::from_iter(group.unseen_waits(&before, time)),
-                    None => Vec::from_iter(group.waits(time)),
-                };
-                let spent = group.spent_circles(&self.local.shard().time()).into_iter().next();
-                let heads = async {
-                    if let Some(statement) = heads {
-                        let tenure = self.local.id.next();
-                        let request = PeerRequest::Heads { tenure, attempt, statement };
-                        // The copy's own requests tell why the feed has failed.
-                        let _ = courier.send(&request, Pace::Urgent).await;
-                    }
-                    Ok(())
-                };
-                let copy = async {
-                    sender.pass(group.clone(), then, true).await?;
-                    sender.finish().await
-                };
-                try_join(copy, heads).await?;
-                sender.is_kept_whole = true;
-                send_waits(&self.local, courier, attempt, &waits).await?;
-                // A former server erases its copy if these cover it, so they follow their commits.
-                if runs.is_none() {
-                    let ancestry = runs.insert(group.final_ancestry()).clone();
-                    self.send_dates(courier, attempt, (misdated, ancestry)).await?;
-                }
-                on_cut();
-                if let Some(circles) = spent {
-                    self.sweep(courier, attempt, &group, circles).await?;
-                }
-            }
-            sleep_until(began + CUT_PERIOD).await;
+        session: &mut Session,
+        before: Option<Arc<Group>>,
+        turn: &Turn,
+    ) -> Result<Arc<Group>, Failure> {
+        let (courier, attempt) = (&*session.courier, session.attempt);
+        let (is_first, wide) = (!sender.is_kept_whole, self.local.id.group.stream());
+        let held = match &before {
+            Some(before) => before.group_wide().map(|it| it.size()),
+            None => sender.held().and_then(|sizes| sizes.get(&wide).copied()),
+        };
+        if is_first {
+            self.send_bulk(sender, courier, attempt).await?;
         }
+        // The lag goes by the cuts that are timed, so none that a circle has caused is, and none shows when it was taken.
+        let now = self.local.glance().ok_or_else(|| again("the group has gone"))?.group;
+        let shown = now.time(turn.ticked);
+        let is_timed = is_first
+            || now.group_wide().map(|it| it.size()) > held
+            || turn.is_late && session.timed < Some(shown);
+        drop(now);
+        let taken = if is_timed { Some(self.ask_time(courier, attempt).await?) } else { None };
+        let (group, time) = self.cut().await?;
+        let misdated = self.misdated(&group);
+        if session.told.replace(misdated.clone()).as_ref() != Some(&misdated) {
+            let ancestry =
+                session.runs.clone().unwrap_or_else(|| group.tenure.ancestry.without_runs());
+            self.send_dates(courier, attempt, (misdated.clone(), ancestry)).await?;
+        }
+        let heads = group.heads_digest();
+        let then = match taken {
+            None => NextStep::Cut { heads, time, taken },
+            Some(Taken { earliest, latest }) => {
+                // A first copy has taken as long as all its circles need, and its end shows anyway.
+                let shown = if is_first { time } else { shown.min(time) };
+                let earliest = earliest.saturating_sub(time - shown);
+                session.timed = Some(shown);
+                NextStep::Cut { heads, time: shown, taken: Some(Taken { earliest, latest }) }
+            }
+        };
+        let heads = sign_heads(before.as_deref(), &group);
+        let waits = match before {
+            Some(before) => Vec::from_iter(group.unseen_waits(&before, time)),
+            None => Vec::from_iter(group.waits(time)),
+        };
+        let spent = group.spent_circles(&self.local.shard().time()).into_iter().next();
+        let heads = async {
+            if let Some(statement) = heads {
+                let tenure = self.local.id.next();
+                let request = PeerRequest::Heads { tenure, attempt, statement };
+                // The copy's own requests tell why the feed has failed.
+                let _ = courier.send(&request, Pace::Urgent).await;
+            }
+            Ok(())
+        };
+        let copy = async {
+            sender.pass(group.clone(), then, true).await?;
+            sender.finish().await
+        };
+        try_join(copy, heads).await?;
+        send_waits(&self.local, courier, attempt, &waits).await?;
+        // A former server erases its copy if these cover it, so they follow their commits.
+        if session.runs.is_none() {
+            let ancestry = session.runs.insert(group.final_ancestry()).clone();
+            self.send_dates(courier, attempt, (misdated, ancestry)).await?;
+        }
+        if let Some(circles) = spent {
+            self.sweep(courier, attempt, &group, circles).await?;
+        }
+        Ok(group)
     }
 }

@@ -5,9 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use guildhall_machine::history::Reader;
-use guildhall_machine::{Command, FORETOLD_MAX, Foretold, Group, Halt, Known, Phase, TenureId};
+use guildhall_machine::{Command, FORETOLD_MAX, Foretold, Group, Halt, Known, TenureId};
 use guildhall_protocol::limits::MISSING_RANGES_MAX;
 use guildhall_protocol::{
     Chain, ChainPart, Contest, Hash, Head, Order, Positions, PublicKey, Signed, StreamId, Tagged,
@@ -81,43 +82,49 @@ impl Common {
         Some(Self { record: known.chain.current().record, heads, since, period_s: PERIOD_S_MAX })
     }
 
-    pub fn is_all_of(&self, local: &LocalTenure) -> bool {
-        local.glance().is_some_and(|cut| {
-            cut.group.streams.values().map(|it| it.head().head()).eq(self.heads.iter().copied())
-        })
+    /// Whether the two have any commit of `stream` in common.
+    pub fn has(&self, stream: &StreamId) -> bool {
+        self.heads.binary_search_by_key(stream, |it| it.stream).is_ok()
     }
 
-    /// Whether it has every commit of the copy that a member has made, but for circles that are spent.
-    pub async fn has_members_commits(&self, local: &LocalTenure) -> Option<bool> {
+    /// The streams in which `copy` has commits of its own. In a former standby's only those count that a member
+    /// has made, and no circle that is spent.
+    pub async fn with_commits(
+        &self,
+        local: &LocalTenure,
+        copy: Arc<Group>,
+    ) -> Option<Vec<StreamId>> {
         let sizes = BTreeMap::from_iter(self.heads.iter().map(|it| (it.stream, it.position + 1)));
-        let copy = local.glance()?.group;
         let read = move |archive: &_, reach| {
+            let mut streams = Vec::new();
             for (id, stream) in &copy.streams {
                 let size = sizes.get(id).copied().unwrap_or(0);
-                if !(size == 0 && stream.is_deserted())
-                    && Reader::new(stream, archive, reach).last_members_commit()? >= size
-                {
-                    return Ok(false);
-                }
+                let last = match copy.tenure.is_former_standbys() {
+                    true if size == 0 && stream.is_deserted() => continue,
+                    true => Reader::new(stream, archive, reach).last_members_commit()?,
+                    false => stream.size() - 1,
+                };
+                streams.extend((last >= size).then_some(*id));
             }
-            Ok(true)
+            Ok(streams)
         };
         local.shard().state.read_at_leisure(read).await.ok()
     }
 
-    /// Whether the copy has a message that its successor lacks, although it has the commit.
-    pub async fn has_more_texts(&self, local: &LocalTenure, known: &Known) -> Option<bool> {
+    /// Those in which it has a message that its successor lacks, although that has the commit.
+    pub async fn with_texts(&self, local: &LocalTenure, known: &Known) -> Option<Vec<StreamId>> {
         let lacking = ask(local, known, &self.heads, 0..=0).await?.ok()?.lacking;
         let copy = local.glance()?.group;
         let read = move |archive: &_, reach| {
+            let mut streams = Vec::new();
             for (id, ranges) in &lacking {
                 if let Some(stream) = copy.streams.get(id)
                     && Reader::new(stream, archive, reach).has_message_in(ranges)?
                 {
-                    return Ok(true);
+                    streams.push(*id);
                 }
             }
-            Ok(false)
+            Ok(streams)
         };
         local.shard().state.read_at_leisure(read).await.ok()
     }
@@ -196,8 +203,8 @@ async fn ask(
     let mut all = None::<Purged>;
     let copy = local.glance()?.group.tenure.clone();
     let own = &copy.chain;
-    let order = || match &copy.phase {
-        Phase::Halted(Halt::FormerTarget(order)) => Some(order.clone()),
+    let order = || match copy.halt() {
+        Some(Halt::FormerTarget(order)) => Some(order.clone()),
         _ => None,
     };
     for heads in heads.chunks(HEADS_MAX) {

@@ -1,6 +1,7 @@
 //! Carries out a handoff. The decisions are the machine's; this moves the bytes and keeps time.
 
 mod appointment;
+mod beats;
 mod clocks;
 mod courier;
 mod deposits;
@@ -14,6 +15,7 @@ mod import;
 mod inheritance;
 mod last_heads;
 mod later_purges;
+mod line;
 mod mandate;
 #[cfg(test)]
 mod model_tests;
@@ -29,6 +31,7 @@ mod remainder;
 mod renewal;
 mod sender;
 mod shares;
+mod shortfall;
 mod source;
 mod stand_in;
 mod superseded;
@@ -46,6 +49,7 @@ use guildhall_replica::Shard;
 
 use crate::Authority;
 use crate::losses::finish_loss;
+pub use beats::take_beat;
 pub use deposits::take_deposit;
 pub use fate::heed_owner;
 pub use feeders::feed_for_leader;
@@ -65,33 +69,28 @@ pub use waits::take_waits;
 pub use witnesses::inquire;
 
 /// On the leader, keeps one task running for each handoff that the log is part of, each stopped tenure,
-/// each standby, each standby's copy and each stored loss. Every replica watches the targets of its releases.
+/// and each stored loss, one for all standbys, and one for all standby's copies. Every replica watches the targets
+/// of its releases.
 pub async fn supervise(authority: Arc<Authority>, shard: Shard) {
     let (mut leads, mut phases) = (shard.log.leads(), shard.state.phases.subscribe());
-    let (mut tasks, mut feeds) = (BTreeMap::new(), BTreeMap::new());
+    let (mut tasks, mut feeds) = (BTreeMap::new(), None);
     let (mut losses, mut watches) = (BTreeMap::new(), BTreeMap::new());
     loop {
-        let (mut running, mut feeding) = (std::mem::take(&mut tasks), std::mem::take(&mut feeds));
+        let mut running = std::mem::take(&mut tasks);
         let leading = *leads.borrow_and_update();
-        for tenure in shard.view().groups.values().map(|group| &group.tenure).filter(|_| leading) {
+        let start = || {
+            let feed = Task::spawn(feeders::feed_standbys(authority.clone(), shard.clone()));
+            (feed, Task::spawn(unfed::watch_feeds(authority.clone(), shard.clone())))
+        };
+        feeds = leading.then(|| feeds.unwrap_or_else(start));
+        let tenures = shard.state.unsettled();
+        for tenure in tenures.iter().filter(|_| leading) {
             let local = || authority.tenure(tenure.id);
-            // A handoff to the standby takes its copy over.
-            let target = tenure.outgoing().map(|attempt| attempt.target.server);
-            if let Some(hint) =
-                tenure.standby().filter(|it| tenure.governs() && target != Some(it.server))
-            {
-                let key = (tenure.chain.last(), hint.clone());
-                let start =
-                    || Task::spawn(feeders::lead(local(), tenure.chain.clone(), hint.clone()));
-                feeds.insert(key.clone(), feeding.remove(&key).unwrap_or_else(start));
-            }
             let is_stopped = matches!(tenure.phase, Phase::Halted(_));
-            let is_followed = matches!(tenure.phase, Phase::Standby) && tenure.source().is_some();
             let key = (tenure.id, tenure.arrival, tenure.attempt, is_stopped);
             let task = match (running.remove(&key), tenure.outgoing(), tenure.incoming()) {
-                (_, None, None) if !is_stopped && !is_followed => continue,
+                (_, None, None) if !is_stopped => continue,
                 (Some(task), ..) => task,
-                _ if is_followed => Task::spawn(unfed::watch_feed(local())),
                 (_, None, None) => {
                     let erase = superseded::await_successor(local(), tenure.attempt);
                     Task::spawn(superseded::with_news(local(), erase))
@@ -114,13 +113,12 @@ pub async fn supervise(authority: Arc<Authority>, shard: Shard) {
             losses.insert(key, finishing.remove(&key).unwrap_or_else(start));
         }
         let mut watching = std::mem::take(&mut watches);
-        let tenures = view.groups.values().map(|group| &group.tenure);
-        for tenure in tenures.filter(|it| matches!(it.phase, Phase::Released { .. })) {
+        for tenure in tenures.iter().filter(|it| matches!(it.phase, Phase::Released { .. })) {
             let start =
                 || Task::spawn(parted::watch_target(authority.tenure(tenure.id), tenure.attempt));
             watches.insert(tenure.id, watching.remove(&tenure.id).unwrap_or_else(start));
         }
-        drop((running, feeding, finishing, watching, view));
+        drop((running, finishing, watching, view, tenures));
         tokio::select! {
             biased;
             Ok(()) = phases.changed() => {}

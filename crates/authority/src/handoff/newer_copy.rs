@@ -1,15 +1,16 @@
 //! A stopped server asks its standby for more, so that no reopening passes over a newer copy unasked.
 //!
-//! The owner hears the outcome, so only her own streams count. The standby keeps a copy that has more in others.
+//! The owner hears the outcome, so only her own streams count. What it has in others [is fetched](super::shortfall).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use futures::future::join_all;
 use guildhall_flow::WAIT_LIMIT;
 use guildhall_host::Lane;
 use guildhall_machine::Group;
 use guildhall_machine::history::Reader;
-use guildhall_protocol::{Chain, GroupId, Head, Hint, Positions, PublicKey, StreamId};
+use guildhall_protocol::{Chain, GroupId, Head, Hint, Positions, Problem, PublicKey, StreamId};
 use guildhall_replica::peer::{PeerFrame, PeerRequest};
 use guildhall_replica::{Answer, Load};
 
@@ -19,26 +20,40 @@ use crate::peers::Peer;
 /// Streams, each with the slots whose texts a copy may lack.
 type Lacking = Vec<(StreamId, Vec<Positions>)>;
 
-fn streams_of<'a>(copy: &'a Group, owner: &PublicKey) -> impl Iterator<Item = StreamId> + use<'a> {
+pub(super) fn streams_of<'a>(
+    copy: &'a Group,
+    owner: &PublicKey,
+) -> impl Iterator<Item = StreamId> + use<'a> {
     let public = copy.streams.iter().filter(|(_, it)| !it.tip().is_circle()).map(|(id, _)| id);
     copy.circles_of(owner).iter().chain(public).copied()
 }
 
 impl Authority {
-    /// Whether `chain` names no other server as its standby, or that says that it has no more than `copy`.
-    /// It may be at `hint`.
-    pub(crate) async fn is_newest(&self, copy: &Group, chain: &Chain, hint: Option<&Hint>) -> bool {
+    /// Ends the request if `chain` names another server as its standby, and that has more than `copy` in the
+    /// owner's streams, or is silent. Else it takes whatever more that has. It may be at `hint`.
+    pub(crate) async fn become_newest(
+        self: &Arc<Self>,
+        copy: &Group,
+        chain: &Chain,
+        hint: Option<&Hint>,
+    ) -> Answer<()> {
         let own = self.replica.config.key.public();
-        let Some(standby) = chain.provisions().standby.filter(|it| *it != own) else { return true };
+        let Some(standby) = chain.provisions().standby.filter(|it| *it != own) else {
+            return Ok(());
+        };
         let (group, owner) = (chain.group(), chain.owner());
-        let Some(streams) = self.lacking(copy, owner).await else { return false };
+        let streams = self.lacking(copy, owner).await.ok_or(Problem::OlderCopy)?;
         let request = PeerRequest::HasMore { group, owner, streams };
-        let ask =
-            async |hint| Peer::new(&self.replica, hint).ask(&request, Lane::Live, WAIT_LIMIT).await;
+        let ask = async |hint| {
+            Some((
+                hint,
+                Peer::new(&self.replica, hint).ask(&request, Lane::Live, WAIT_LIMIT).await?,
+            ))
+        };
         let hints = hint.into_iter().chain(copy.tenure.standby()).filter(|it| it.server == standby);
         let answers = join_all(BTreeSet::from_iter(hints).into_iter().map(ask)).await;
-        let (answers, streams) =
-            (Vec::from_iter(answers.into_iter().flatten()), copy.streams.clone());
+        let (hints, answers): (Vec<&Hint>, Vec<_>) = answers.into_iter().flatten().unzip();
+        let (hint, streams) = (*hints.first().ok_or(Problem::OlderCopy)?, copy.streams.clone());
         let read = move |archive: &_, reach| {
             for answer in &answers {
                 let heads = match answer {
@@ -53,9 +68,12 @@ impl Authority {
                     }
                 }
             }
-            Ok(!answers.is_empty())
+            Ok(true)
         };
-        self.replica.shard(group).state.read_at_leisure(read).await.unwrap_or(false)
+        match self.replica.shard(group).state.read_at_leisure(read).await {
+            Ok(true) => self.tenure(copy.id()).catch_up_with(hint).await,
+            _ => Err(Problem::OlderCopy.into()),
+        }
     }
 
     /// What `copy` lacks in the streams of `owner`. It may have to read all of it.

@@ -43,6 +43,17 @@ async fn fetch(replica: &Arc<Replica>, id: TenureId, stream: StreamId, index: u6
     let holes = tenure.source().map(|_| state.archive.holes_written());
     let former = tenure.ancestry.keepers.last().map(|it| &it.hint);
     let source = Peer::new(replica, tenure.counterpart().filter(|_| tenure.is_copy()).or(former)?);
+    fetch_from(replica, (&source, holes), (id, stream), index).await
+}
+
+/// The same, from `source`. `holes` is as for [`guildhall_machine::history::Archive::mend_from`].
+pub(super) async fn fetch_from(
+    replica: &Arc<Replica>,
+    (source, holes): (&Peer, Option<u64>),
+    (id, stream): (TenureId, StreamId),
+    index: u64,
+) -> Option<()> {
+    let state = replica.shard(id.group).state.clone();
     let request = PeerRequest::Block { group: id.group, stream, index };
     if let PeerFrame::Found(Found::Block(block)) =
         source.ask(&request, Lane::Copy, BLOCK_LIMIT).await?
@@ -58,7 +69,7 @@ async fn fetch(replica: &Arc<Replica>, id: TenureId, stream: StreamId, index: u6
     Some(())
 }
 
-/// The source's end. It answers only those whom it sends the whole group anyway.
+/// The other end. It answers only those whom it sends the whole group anyway, or from whom it has it.
 pub async fn send_block(
     replica: &Replica,
     caller: PublicKey,
@@ -69,7 +80,8 @@ pub async fn send_block(
     let is_sent = |Group { tenure, .. }: &Group| {
         let standby = tenure.standby().filter(|_| tenure.governs());
         let target = tenure.outgoing().map(|attempt| &attempt.target);
-        standby.into_iter().chain(target).any(|it| it.server == caller)
+        let source = tenure.source().filter(|_| tenure.last_cut().is_some());
+        standby.into_iter().chain(target).chain(source).any(|it| it.server == caller)
     };
     let shard = replica.shard(group);
     let copy = shard.confirmed_view().await?.held(group).find(|it| is_sent(it)).cloned();

@@ -103,6 +103,11 @@ impl Sender {
         }
     }
 
+    /// For a target that has taken all of `sent`, and folds only whole cuts.
+    pub fn go_on_from(&mut self, sent: Arc<Group>) {
+        (self.sent, self.is_kept_whole) = (Some(sent), true);
+    }
+
     /// What the target has said that it has, until the first pass.
     pub fn held(&self) -> Option<&Sizes> {
         self.sent.is_none().then_some(&self.held)
@@ -177,8 +182,9 @@ impl Sender {
         };
         let mut bytes = 0;
         while self.is_kept_whole && !matches!(then, NextStep::Activate(_)) {
-            let whole = pass.clone();
-            let split = self.read(is_bulk, move |archive, reach| whole.split(archive, reach));
+            let (whole, waypoints) = (pass.clone(), self.local.shard().view().waypoints.clone());
+            let split =
+                self.read(is_bulk, move |archive, reach| whole.split(&waypoints, archive, reach));
             let Some((first, cut, rest)) = split.await? else { break };
             self.send(first, cut, is_bulk, &mut bytes).await?;
             self.until_fewer_than(1).await?;

@@ -11,15 +11,14 @@ use std::time::Duration;
 use futures::future::join_all;
 use guildhall_flow::{CALL_LIMIT, backoff};
 use guildhall_host::Lane;
-use guildhall_machine::{
-    Command, Known, Outcome, Phase, SourceStep, TargetStep, TenureId, TenureState,
-};
+use guildhall_machine::{Command, Known, Outcome, Phase, SourceStep, TargetStep, TenureId};
 use guildhall_protocol::{Chain, Contest, GroupId, Hint};
 use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
 use guildhall_tenure::fate::{Course, Facts, Fate, Question, Stage};
 use tokio::time::sleep;
 
 use super::later_purges::Common;
+use super::newer_copy::streams_of;
 use crate::comparing::COMPARE_PERIOD;
 use crate::debts::authority_of;
 use crate::peers::Peer;
@@ -38,15 +37,17 @@ pub async fn await_successor(local: LocalTenure, attempt: u64) {
         let Some(tenure) = local.glance().map(|cut| cut.group.tenure.clone()) else { continue };
         let (Some(stage), later) = (tenure.stage(), local.later_chain()) else { continue };
         let course = later.as_ref().map_or(Course::Stays, |it| tenure.course_past(&it.chain));
-        let mut facts = Facts::new(stage, course);
+        let (mut facts, mut surplus) = (Facts::new(stage, course), None);
         while let Fate::Ask(question) = facts.fate() {
             let answer = match (question, &later) {
                 (Question::IsAbandoned, _) => super::fate::is_abandoned(&local, &tenure).await,
-                (Question::IsSafe, _) => !comparison.has_more && local.is_safe_further_on().await,
+                (Question::IsSafe, _) => !comparison.stays && local.is_safe_further_on().await,
                 (Question::IsCovered, Some(known)) => {
-                    comparison.is_covered(&local, &tenure, known).await == Some(true)
+                    surplus = comparison.surplus(&local, known).await;
+                    surplus == Some(Surplus::None)
                 }
                 (Question::IsCovered, None) => false,
+                (Question::IsHidden, _) => surplus == Some(Surplus::Hidden),
             };
             facts = facts.answered(question, answer);
         }
@@ -59,6 +60,7 @@ pub async fn await_successor(local: LocalTenure, attempt: u64) {
             (Fate::Erase, _) => {
                 Command::Source { tenure: local.id, attempt, step: SourceStep::Erase }
             }
+            (Fate::Veil, _) => Command::Veil { tenure: local.id },
             (_, Some(known)) => {
                 comparison.follow_purges(&local, &known).await;
                 continue;
@@ -69,39 +71,60 @@ pub async fn await_successor(local: LocalTenure, attempt: u64) {
     }
 }
 
+/// Where a stopped copy has commits or texts that the group lacks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Surplus {
+    None,
+    /// Only where the owner may not know of it, as far as that can be told.
+    Hidden,
+    Shown,
+}
+
 /// What is known of how a stopped copy differs from the group.
 #[derive(Default)]
 struct Comparison {
     common: Option<Common>,
-    /// It has a commit of its own, so it stays for good.
-    has_more: bool,
+    /// It has a commit of its own, so it stays as it is for good.
+    stays: bool,
 }
 
 impl Comparison {
     /// `None` until the successor has said enough.
-    async fn is_covered(
-        &mut self,
-        local: &LocalTenure,
-        tenure: &TenureState,
-        known: &Known,
-    ) -> Option<bool> {
+    async fn surplus(&mut self, local: &LocalTenure, known: &Known) -> Option<Surplus> {
+        let copy = local.glance()?.group;
+        let (tenure, is_standbys) = (&copy.tenure, copy.tenure.is_former_standbys());
         let common = self.common.as_ref().filter(|it| it.record == known.chain.current().record);
         let Some(common) = common else {
             // Across handoffs the successor names no circle, and no text can be missing.
-            let is_handed_on = tenure.course_past(&known.chain) == Course::Moved;
-            (is_handed_on && !tenure.is_former_standbys()).then_some(())?;
-            return local.is_continued_by(known).await;
+            (tenure.course_past(&known.chain) == Course::Moved && !is_standbys).then_some(())?;
+            return local.is_continued_by(known).await?.then_some(Surplus::None);
         };
-        let has_commits = match tenure.is_former_standbys() {
-            true => common.has_members_commits(local).await?,
-            false => common.is_all_of(local) || local.is_continued_by(known).await?,
+        let mut commits = common.with_commits(local, copy.clone()).await?;
+        if !commits.is_empty() && !is_standbys && local.is_continued_by(known).await? {
+            commits.clear();
+        }
+        // A circle of hers that the successor lacks may have been erased there, which only the runs would tell.
+        let owners = streams_of(&copy, &known.chain.owner());
+        let is_compared =
+            |id: &_| is_standbys || common.has(id) || !copy.streams[id].tip().is_circle();
+        let shown = BTreeSet::from_iter(owners.filter(is_compared));
+        // Her order for a copy of another branch must overrule the chain, so she must be shown that.
+        let is_shown = |streams: &[_]| {
+            let is_rival = !streams.is_empty() && !known.chain.has(tenure.chain.last());
+            is_rival || streams.iter().any(|id| shown.contains(id))
         };
-        if !has_commits {
+        self.stays = is_shown(&commits) || tenure.is_veiled() && !commits.is_empty();
+        if self.stays {
             tracing::error!(group = %local.id.group, "keeping a stopped group: it may have commits that its present authority lacks");
-            self.has_more = true;
+            return Some(Surplus::Shown);
         }
         // Such texts may yet be purged, so they are looked for again.
-        Some(has_commits && !common.has_more_texts(local, known).await?)
+        let texts = common.with_texts(local, known).await?;
+        Some(match commits.is_empty() && texts.is_empty() {
+            true => Surplus::None,
+            false if is_shown(&texts) => Surplus::Shown,
+            false => Surplus::Hidden,
+        })
     }
 
     async fn follow_purges(&mut self, local: &LocalTenure, known: &Known) {

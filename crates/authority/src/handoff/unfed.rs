@@ -1,50 +1,88 @@
-//! A standby that is not fed says so, and asks what became of the group. A server that was restored
+//! A standby that is not fed says so, and asks what became of the groups. A server that was restored
 //! may not know that it has a standby to tell.
 
-use std::collections::BTreeSet;
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use futures::future::join_all;
-use guildhall_flow::UPKEEP_PERIOD;
+use futures::future::{join, join_all};
+use guildhall_flow::SWEEP_PERIOD;
+use guildhall_host::Duty;
+use guildhall_machine::{Group, Phase, TenureId, View};
+use guildhall_protocol::{PublicKey, Time};
+use guildhall_replica::Shard;
 use tokio::time::{sleep, timeout};
 
-use crate::LocalTenure;
 use crate::witnesses::witnesses_of;
+use crate::{Authority, LocalTenure};
 
-/// Two of an idle group's cuts.
-const SILENCE_MAX: Duration = Duration::from_secs(20);
+/// Looks in a row at which a copy has not moved, after which it counts as unfed.
+const STILL_LOOKS_MAX: u32 = 2;
+/// Groups that are asked about at one look. The others have their turn later.
+const ASKED_MAX: usize = 128;
 
-/// Runs on the standby's leader, for as long as it has the copy.
-pub async fn watch_feed(local: LocalTenure) {
-    let name = format!("follow group {} as its standby", local.id.group);
-    let duty = local.shard().state.duties.take_on(name);
+type Progress = (Option<Time>, u64, Option<u64>);
+
+fn progress(view: &View, copy: &Group) -> Progress {
+    let first_copy = copy.is_unfinished_copy().then(|| copy.commits());
+    (view.last_cut(copy).date(), copy.tenure.backlog.bytes(), first_copy)
+}
+
+/// Runs on the standby's leader.
+pub async fn watch_feeds(authority: Arc<Authority>, shard: Shard) {
+    let (mut seen, mut duties) = (BTreeMap::new(), BTreeMap::new());
+    let mut turn = 0;
     loop {
-        match timeout(SILENCE_MAX, until_fed(&local)).await {
-            Ok(()) => duty.worked(),
-            Err(_) => {
-                duty.failed(
-                    "nothing comes from its server; if that is lost, the group's owner can run `guildhall rescue`",
-                );
-                ask_for_news(&local).await;
-            }
-        }
+        let unfed = look(&shard.view(), &mut seen);
+        report(&shard, &unfed, &mut duties);
+        let ids = unfed.values().flatten();
+        let count = ids.clone().count();
+        turn = (turn + ASKED_MAX) % count.max(1);
+        let asked = ids.cycle().skip(turn).take(count.min(ASKED_MAX));
+        let ask = join_all(asked.map(|id| ask_for_news(authority.tenure(*id))));
+        let _ = join(timeout(SWEEP_PERIOD, ask), sleep(SWEEP_PERIOD)).await;
     }
 }
 
-async fn until_fed(local: &LocalTenure) {
-    let progress = || {
-        let copy = local.glance()?.group;
-        let first_copy = copy.is_unfinished_copy().then(|| copy.commits());
-        Some((copy.tenure.last_cut(), copy.tenure.backlog.bytes(), first_copy))
-    };
-    let before = progress();
-    while progress() == before {
-        sleep(UPKEEP_PERIOD).await;
+/// The unfed copies of each source. `seen` has for how many looks each copy has stood still.
+fn look(
+    view: &View,
+    seen: &mut BTreeMap<TenureId, (Progress, u32)>,
+) -> BTreeMap<PublicKey, Vec<TenureId>> {
+    let (mut unfed, mut all) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+    for copy in view.groups.values().filter(|it| matches!(it.tenure.phase, Phase::Standby)) {
+        let Some(source) = copy.tenure.source() else { continue };
+        let now = progress(view, copy);
+        let looks = seen.get(&copy.id()).filter(|it| it.0 == now).map_or(0, |it| it.1 + 1);
+        all.push((copy.id(), (now, looks)));
+        if looks >= STILL_LOOKS_MAX {
+            unfed.entry(source.server).or_default().push(copy.id());
+        }
+    }
+    *seen = all.into_iter().collect();
+    unfed
+}
+
+fn report(
+    shard: &Shard,
+    unfed: &BTreeMap<PublicKey, Vec<TenureId>>,
+    duties: &mut BTreeMap<PublicKey, Duty>,
+) {
+    duties.retain(|source, _| unfed.contains_key(source));
+    for (source, copies) in unfed {
+        let name = || format!("follow server {source:.12} as its standby");
+        let others = match copies.len() - 1 {
+            0 => String::new(),
+            count => format!(" and {count} more"),
+        };
+        duties.entry(*source).or_insert_with(|| shard.state.duties.take_on(name())).failed(format!(
+            "nothing comes for group {}{others}; if that server is lost, a group's owner can run `guildhall rescue`",
+            copies[0].group
+        ));
     }
 }
 
 /// A chain that ends the appointment erases the copy as it is filed.
-async fn ask_for_news(local: &LocalTenure) {
+async fn ask_for_news(local: LocalTenure) {
     let hints = local.glance().map(|cut| {
         let witnesses = witnesses_of(&cut.group, cut.time);
         BTreeSet::from_iter(witnesses.chain(cut.group.tenure.source()).cloned())

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use guildhall_machine::{Halt, Known, LeaseStep, Phase, View};
+use guildhall_machine::{Group, Halt, Known, LeaseStep, Phase, View};
 use guildhall_protocol::{
     ChainPart, CopyChoice, Cosignature, Frame, GroupId, LossOrder, Problem, Signed,
 };
@@ -58,7 +58,13 @@ impl Authority {
             let is_owners = replica.signatures.holds(group, claim).await
                 && plain.settles.as_ref().is_none_or(|it| known.chain.admits_settlement(it));
             // A copy may be kept for a hidden circle alone, so others are answered as if there were none.
-            let Some(copy) = view.stopped(group).or(served).filter(|_| is_owners) else {
+            let copy = view.stopped(group).or(served).filter(|_| is_owners);
+            let Some(copy) = copy.filter(|it| !it.tenure.is_veiled()) else {
+                if let Some(copy) =
+                    copy.filter(|_| order.value == plain && choice == CopyChoice::Named)
+                {
+                    self.keep_for_operator(copy, &known, (order.clone(), cosignature));
+                }
                 if order.value == plain && (!governs || served.is_some()) {
                     return Err(Problem::NotAllowed.into());
                 }
@@ -90,10 +96,8 @@ impl Authority {
             if is_rescue {
                 view.check_member(group, known.chain.owner())?;
             }
-            if let CopyChoice::Newest(standby) = &choice
-                && !self.is_newest(copy, &known.chain, standby.as_ref()).await
-            {
-                return Err(Problem::OlderCopy.into());
+            if let CopyChoice::Newest(standby) = &choice {
+                self.become_newest(copy, &known.chain, standby.as_ref()).await?;
             }
             if let CopyChoice::Kept { rival_loss } = choice {
                 known.rival_loss = known.rival_loss.max(rival_loss);
@@ -146,6 +150,23 @@ impl Authority {
             replica.file(known).await?;
         }
         Ok(log::commit(replica.shard(group), vec![LeaseStep::Keep(order.into())]).await?)
+    }
+
+    /// Files an order for a veiled `copy`. The owner's answer does not wait for that, which she could time.
+    fn keep_for_operator(
+        &self,
+        copy: &Group,
+        known: &Known,
+        (order, cosignature): (Signed<LossOrder>, Option<Cosignature>),
+    ) {
+        let (replica, claim) =
+            (self.replica.clone(), order.claim(known.chain.provisions().owner_key));
+        if claim.key != known.chain.owner()
+            || has_phrase(copy, claim.key, claim.digest, cosignature)
+        {
+            let known = Known { order: Some(Arc::new(order)), ..known.clone() };
+            self.replica.spawn(async move { _ = replica.file(&known).await });
+        }
     }
 
     /// Carries out the order that is filed, even if the owner hangs up.

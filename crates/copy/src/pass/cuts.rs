@@ -2,11 +2,12 @@
 //!
 //! Neither a group's time nor its tenure falls along its log. So its commits up to any [`Moment`] are a
 //! state that it has had. Within one, their order is known only if they are all of one stream.
+//! A busy second is several moments, by its [`Waypoints`].
 
 use std::collections::BTreeMap;
 
 use guildhall_machine::history::{Archive, BLOCK_SLOTS, Reach, ReadError, Reader};
-use guildhall_machine::{BACKLOG_BYTES_MAX, Group, NextStep};
+use guildhall_machine::{BACKLOG_BYTES_MAX, Group, NextStep, Waypoints};
 use guildhall_protocol::{Content, Slot, StreamId, Time, decode};
 
 use super::{Pass, Sizes};
@@ -19,8 +20,8 @@ const READERS_MAX: usize = 32;
 /// The start of a pass, the step that ends it, and the rest.
 pub type Split = (Pass, NextStep, Pass);
 
-/// A commit's date, and the tenure that its stream was in before it.
-type Moment = (Time, u32);
+/// A commit's date, the tenure that its stream was in before it, and the waypoints of that date before it.
+type Moment = (Time, u32, usize);
 
 /// The latest moment of which a cut has a commit.
 #[derive(Default)]
@@ -67,12 +68,17 @@ fn tenure_after(slot: &Slot, tenure: u32) -> u32 {
 
 impl Pass {
     /// Splits it at an early cut, unless it is short.
-    pub fn split(&self, archive: &Archive, reach: Reach) -> Result<Option<Split>, ReadError> {
+    pub fn split(
+        &self,
+        waypoints: &Waypoints,
+        archive: &Archive,
+        reach: Reach,
+    ) -> Result<Option<Split>, ReadError> {
         if self.next(archive, reach)?.1.is_done() {
             return Ok(None);
         }
         let mut readers = Readers { group: &self.group, archive, reach, open: BTreeMap::new() };
-        let Some((sizes, time)) = self.early_cut(&mut readers)? else { return Ok(None) };
+        let Some((sizes, time)) = self.early_cut(&mut readers, waypoints)? else { return Ok(None) };
         let heads = sizes.iter().filter(|(_, size)| **size > 0).map(|(id, &size)| {
             match self.group.streams[id].tip() {
                 tip if tip.size() == size => Ok(tip.previous()),
@@ -88,8 +94,15 @@ impl Pass {
     }
 
     /// The streams' sizes at the first cut after [`CUT_BYTES`], and its date. `None` if that is the end.
-    fn early_cut(&self, readers: &mut Readers<'_>) -> Result<Option<(Sizes, Time)>, ReadError> {
+    fn early_cut(
+        &self,
+        readers: &mut Readers<'_>,
+        waypoints: &Waypoints,
+    ) -> Result<Option<(Sizes, Time)>, ReadError> {
         let streams = &self.group.streams;
+        let moment_of = |id: StreamId, index, date, tenure| {
+            (date, tenure, waypoints.before(&streams[&id], index, (date, tenure)))
+        };
         // Where the cut is so far, and the moment of each stream's next slot.
         let mut sizes = BTreeMap::from_iter(streams.iter().map(|(id, it)| (*id, it.size())));
         let (mut next, mut edge, mut bytes) = (BTreeMap::new(), Edge::default(), 0);
@@ -98,13 +111,14 @@ impl Pass {
             let (reader, start) = (readers.of(id), end - count);
             let tenure = reader.opening(start)?.tenure;
             sizes.insert(id, start);
-            next.insert(((reader.slot(start)?.time(), tenure), id), end);
+            next.insert((moment_of(id, start, reader.slot(start)?.time(), tenure), id), end);
             if start > 0 {
-                edge.include((reader.slot(start - 1)?.time(), tenure), id);
+                edge.include(moment_of(id, start - 1, reader.slot(start - 1)?.time(), tenure), id);
             }
         }
         for (id, stream) in streams.iter().filter(|(id, it)| sizes[*id] == it.size()) {
-            edge.include((stream.tip().time(), stream.tip().tenure()), *id);
+            let tip = stream.tip();
+            edge.include(moment_of(*id, tip.size() - 1, tip.time(), tip.tenure()), *id);
         }
         while let Some(((moment, id), end)) = next.pop_first() {
             let (reader, size) = (readers.of(id), sizes.entry(id).or_default());
@@ -119,13 +133,15 @@ impl Pass {
             }
             let mut tenure = moment.1;
             for encoded in slots.encoded() {
-                let due = decode::<Slot>(encoded).ok().filter(|it| (it.time(), tenure) == moment);
+                let due = decode::<Slot>(encoded)
+                    .ok()
+                    .filter(|it| moment_of(id, *size, it.time(), tenure) == moment);
                 let Some(slot) = due else { break };
                 (*size, bytes) = (*size + 1, bytes + encoded.len());
                 tenure = tenure_after(&slot, tenure);
             }
             if *size < end {
-                next.insert(((reader.slot(*size)?.time(), tenure), id), end);
+                next.insert((moment_of(id, *size, reader.slot(*size)?.time(), tenure), id), end);
             }
             edge.include(moment, id);
         }

@@ -173,9 +173,9 @@ impl Port {
 /// groups need their way to it.
 async fn health(State(opening): State<Opened>, uri: Uri) -> (StatusCode, &'static str) {
     let unwell = |why| (StatusCode::SERVICE_UNAVAILABLE, why);
-    match opening.server.get().map(|server| server.status()).filter(|status| status.serving) {
+    match opening.server.get().filter(|server| server.is_serving()) {
         None => unwell("not serving; see /status\n"),
-        Some(status) if status.holds_every_group() && uri.query() != Some("replica") => {
+        Some(server) if uri.query() != Some("replica") && server.holds_every_group() => {
             unwell("every group is held; see /status\n")
         }
         Some(_) => (StatusCode::OK, "serving\n"),

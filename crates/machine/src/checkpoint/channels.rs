@@ -18,8 +18,11 @@ fn is_stored(store: &dyn Store, space: Space) -> bool {
 
 /// `old` is what the store holds, if that is to be built on.
 pub fn save(output: (&dyn Store, &mut Batch), space: Space, old: Option<&State>, new: &State) {
-    let version =
-        |it: &State| (it.channels.rows.root(), it.channels.past.len(), it.timeouts.root());
+    let version = |State { channels, timeouts, .. }: &State| {
+        // A name that is stripped ahead of its purge changes no hash.
+        let stripped = channels.rows.iter().filter(|(_, row)| row.is_stripped()).count();
+        (channels.rows.root(), stripped, channels.past.len(), timeouts.root())
+    };
     let empty = State::default();
     if version(old.unwrap_or(&empty)) != version(new) || old.is_none() && is_stored(output.0, space)
     {

@@ -12,8 +12,8 @@ use super::names::{self, Nameless};
 use super::parts::Parts;
 use super::table::{self, rows};
 use super::{
-    ROOT, Root, channels, deposits, leases, losses, orders, retries, seconds, spaces_of_stream,
-    spaces_of_tenure,
+    ROOT, Root, channels, deposits, leases, losses, orders, plain, retries, seconds,
+    spaces_of_stream, spaces_of_tenure,
 };
 use crate::history::{Archive, BlockWriter, Purges, Stream};
 use crate::{FORMAT, Group, Refusals, TenureId, TenureState, View, diff};
@@ -82,6 +82,9 @@ pub fn save(
     super::witnesses::save(saver.output(), last.map(|last| &last.witnesses), &view.witnesses);
     deposits::save(saver.output(), last.map(|last| &last.deposits), &view.deposits);
     leases::save(saver.output(), last.map(|last| &last.leases), &view.leases);
+    plain::save(saver.output(), plain::BEATS, last.map(|last| &last.beats), &view.beats);
+    let waypoints = last.map(|last| &last.waypoints.rows);
+    plain::save(saver.output(), plain::WAYPOINTS, waypoints, &view.waypoints.rows);
     orders::save(saver.output(), last.map(|last| &last.orders), &view.orders);
 
     let Saver { mut blocks, mut tables, retries, mut saved, .. } = saver;

@@ -12,7 +12,7 @@ use crate::{Checked, Group};
 
 impl Group {
     /// As [`Self::import`], stopping at each of the owner's heads to compare it.
-    pub(super) fn import_awaited(
+    pub(crate) fn import_awaited(
         &mut self,
         checked: &Checked,
         slots: &Slots,

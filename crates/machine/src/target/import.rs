@@ -127,7 +127,8 @@ impl View {
         if self.rules().has(Rule::WarrantedHeirs) && group.has_false_heir(runs, &then) {
             return Some(self.reject(group, Fault::Heir, changes));
         }
-        let is_kept = group.is_kept_whole() || !matches!(then, NextStep::Wait);
+        let is_cut = group.is_kept_whole();
+        let is_kept = is_cut || !matches!(then, NextStep::Wait);
         let are_early = is_kept && !matches!(then, NextStep::Activate(_));
         if group.sealed > sealed && are_early && self.rules().has(Rule::WholeCuts) {
             return Some(self.reject(group, Fault::EarlySeal, changes));
@@ -138,6 +139,10 @@ impl View {
         };
         if matches!(outcome, Outcome::Done) {
             *self.unsaved_copies.entry(id).or_default() += bytes;
+            if is_cut {
+                // So each cut of a catch-up ends with a waypoint, however slowly they come.
+                self.note_written(id, 2 * bytes as u64);
+            }
         }
         Some(outcome)
     }

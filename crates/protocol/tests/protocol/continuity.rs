@@ -190,12 +190,24 @@ pub fn chains() -> Vec<(&'static str, Vec<Record>, Option<&'static str>)> {
     };
     let (named, standby) = (Step::Standby(Some("b")), Provision::Standby(Some(id("b"))));
     let (rescue, withdrawn) = (Step::Loss("b", 0, Some("olga")), Step::StandingOrder(false));
-    let entrusted = |chain: &Chain, tenure, is_ordered: bool| {
+    let with_word = |chain: &Chain, word, is_ordered: bool| {
         altered(chain, "b", &|loss| {
             loss.order = is_ordered.then(|| key("olga").sign(chain.loss_order(id("b"))));
-            (loss.server, loss.entrustment) = (id("b"), Some(new.entrust(id("b"), &key(tenure))));
+            (loss.server, loss.entrustment) = (id("b"), word);
         })
     };
+    let word = |tenure| new.entrust(id("b"), &key(tenure));
+    let entrusted = |chain: &Chain, tenure, is_ordered| {
+        with_word(chain, Entrustment::Last(word(tenure)), is_ordered)
+    };
+    let shelved = |steps: &[Step], records| {
+        with_word(
+            &then(&new, steps),
+            Entrustment::Earlier { records, signature: word("tenure") },
+            true,
+        )
+    };
+    let first = new.records().len() as u32;
     let (link, signature) = (Some("Chain.Link"), Some("Chain.Signature"));
     let [left, kept] = protected();
     vec![
@@ -224,6 +236,11 @@ pub fn chains() -> Vec<(&'static str, Vec<Record>, Option<&'static str>)> {
         ("one that it entrusted to itself", entrusted(&new, "b", true), signature),
         ("one with no order", entrusted(&new, "tenure", false), link),
         ("one after a later record", entrusted(&then(&new, &[named]), "tenure", true), signature),
+        ("one by a target that a loss passed over", shelved(&[withdrawn, ordered], first), None),
+        ("one that no loss passed over", shelved(&[withdrawn], first), link),
+        ("one that names a later place", shelved(&[withdrawn, ordered], first + 1), signature),
+        ("one that names a place after the loss", shelved(&[ordered], first + 1), link),
+        ("one that names a place before the genesis", shelved(&[ordered], 0), link),
         ("a handoff to the standby", after(&new, &[named], Step::Handoff("b")), None),
         ("the highest loss number", after(&new, &[], Step::Loss("a", LOSS_LEAD_MAX, None)), None),
         ("a loss number too high", altered(&new, "a", &|it| it.number = LOSS_LEAD_MAX + 2), link),

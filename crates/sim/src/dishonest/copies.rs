@@ -79,6 +79,7 @@ pub fn group(request: &PeerRequest) -> Option<GroupId> {
         | PeerRequest::Erased { tenure, .. }
         | PeerRequest::Spent { tenure, .. }
         | PeerRequest::Time { tenure, .. }
+        | PeerRequest::Shortfall { tenure, .. }
         | PeerRequest::Card { tenure, .. }
         | PeerRequest::Fragment { tenure, .. }
         | PeerRequest::Ping { tenure, .. }
@@ -97,7 +98,7 @@ pub fn group(request: &PeerRequest) -> Option<GroupId> {
         | PeerRequest::Foretold { tenure, .. }
         | PeerRequest::Inherit { tenure, .. }
         | PeerRequest::Fate { tenure, .. } => Some(tenure.group),
-        PeerRequest::Leases(_) | PeerRequest::Leaves { .. } => None,
+        PeerRequest::Leases(_) | PeerRequest::Leaves { .. } | PeerRequest::Beat(_) => None,
     }
 }
 

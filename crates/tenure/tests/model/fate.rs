@@ -10,6 +10,8 @@ use crate::search::{Model, search};
 /// Commits and texts, one bit each.
 type Items = u8;
 const ALL: Items = 0b111;
+/// Those in circles that the owner is not in.
+const HIDDEN: Items = 0b100;
 
 #[derive(Clone, Hash)]
 struct World {
@@ -58,11 +60,13 @@ impl World {
                 Question::IsAbandoned => self.is_abandoned,
                 Question::IsSafe => self.is_safe,
                 Question::IsCovered => is_covered,
+                Question::IsHidden => items & !self.group & !HIDDEN == 0,
             };
             facts = facts.answered(question, answer);
         }
         match facts.fate() {
             Fate::Shelve => self.copy = Some((Stage::Shelved, items)),
+            Fate::Veil => self.copy = Some((Stage::Veiled, items)),
             Fate::Erase => {
                 self.copy = None;
                 // A copy that was passed by may go at once, before its server hears of a later loss.
@@ -71,8 +75,9 @@ impl World {
                 if !(is_covered || is_unaware || is_given_up) {
                     self.fault = Some("it erases a copy that has more");
                 }
-                if !self.is_safe && matches!(stage, Stage::Held | Stage::Released | Stage::Shelved)
-                {
+                let is_stopped =
+                    !matches!(stage, Stage::Partial | Stage::Standby | Stage::Promised);
+                if !self.is_safe && is_stopped {
                     self.fault = Some("it erases what may be the last copy");
                 }
             }
@@ -86,6 +91,16 @@ impl World {
         let mut after = Self { heard: self.course, ..self.clone() };
         (0..2).for_each(|_| after.decide());
         is_unwanted && self.is_safe && after.copy.is_some_and(|(_, it)| it & !self.group == 0)
+    }
+
+    /// Whether the owner would find a copy after the next look only if it has a hidden item.
+    fn shows_hidden(&self) -> bool {
+        let is_found = |items: &dyn Fn(Items) -> Items| {
+            let mut after = Self { copy: self.copy.map(|it| (it.0, items(it.1))), ..self.clone() };
+            after.decide();
+            after.copy.is_some_and(|(stage, _)| stage != Stage::Veiled)
+        };
+        is_found(&|it| it | HIDDEN) != is_found(&|it| it & !HIDDEN)
     }
 }
 
@@ -139,7 +154,8 @@ impl Model for World {
     }
 
     fn fault(&self) -> Option<&'static str> {
-        self.fault.or(self.lingers().then_some("it keeps a copy that has nothing more"))
+        let lingers = self.lingers().then_some("it keeps a copy that has nothing more");
+        self.fault.or(lingers).or(self.shows_hidden().then_some("it shows a hidden item"))
     }
 }
 
@@ -151,7 +167,7 @@ fn a_copy_goes_as_soon_as_it_has_nothing_more_and_no_sooner() {
     for stage in STARTS {
         search(World::new(stage), |it| _ = stages.insert(it.copy.map(|it| it.0))).unwrap();
     }
-    assert_eq!(stages.len(), 7, "every stage, and the erasure");
+    assert_eq!(stages.len(), 8, "every stage, and the erasure");
 }
 
 #[test]

@@ -10,6 +10,7 @@ pub mod fatal_copies;
 pub mod floods;
 pub mod greed;
 pub mod growth;
+pub mod idle_standbys;
 pub mod inheritance;
 pub mod large_writes;
 pub mod many_homes;

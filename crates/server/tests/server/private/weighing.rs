@@ -1,4 +1,4 @@
-//! Expected failures: what a handoff, a shared limit and a kept copy show of hidden circles.
+//! What a kept copy shows of hidden circles. Expected failures: what a handoff and a shared limit do.
 
 use futures::StreamExt;
 use futures::future::join_all;
@@ -79,7 +79,6 @@ async fn refuses_the_owners_order(scene: &Scene, site: &Site) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "K1104: the owner told that a hidden circle had lost commits")]
 fn a_former_server_answers_the_owner_alike_whatever_a_hidden_circle_has_lost() {
     let [without, with] = [false, true].map(|has_circle| {
         run(async {
@@ -99,7 +98,6 @@ fn a_former_server_answers_the_owner_alike_whatever_a_hidden_circle_has_lost() {
 }
 
 #[test]
-#[should_panic(expected = "K1104: a former standby showed that a hidden circle had lost commits")]
 fn a_former_standby_answers_the_owner_alike_whatever_a_hidden_circle_has_lost() {
     let [without, with] = [false, true].map(|has_circle| {
         run(async {
@@ -111,8 +109,9 @@ fn a_former_standby_answers_the_owner_alike_whatever_a_hidden_circle_has_lost() 
             }
             sleep(seconds(5)).await;
             keeper.restore(&scene.first, &[0]).await;
-            scene.owner.reopen(None).await.unwrap();
+            scene.owner.reopen(Some(&scene.first.hint())).await.unwrap();
             sleep(seconds(90)).await;
+            assert_eq!(standby.status(0).superseded_groups.len(), usize::from(has_circle));
             refuses_the_owners_order(scene, standby).await
         })
     });

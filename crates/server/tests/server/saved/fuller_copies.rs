@@ -2,7 +2,9 @@
 //! group that has gone back to a stopped copy keeps its names, and can be refilled and backed up.
 
 use guildhall_client::Error;
+use guildhall_host::Route;
 use guildhall_protocol::{Policy, Problem, Setting};
+use guildhall_server::peers::PeerRequest;
 
 use super::standbys::Guarded;
 use crate::harness::*;
@@ -248,5 +250,81 @@ fn no_reopening_passes_over_a_standby_that_has_more_in_a_channel() {
         sleep(seconds(5)).await;
         keeper.restore(&scene.first, &[0]).await;
         assert_reopening_is_refused(scene).await;
+    });
+}
+
+#[test]
+fn a_group_goes_back_to_the_copy_of_a_target_that_a_reopening_passed_over() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.home("home").await;
+        scene.join(&scene.resident(&home).await).await;
+        let keeper = Keeper::new(&scene.world, "kept", &scene.first);
+        keeper.back_up().await.unwrap();
+        scene.say("AFTER THE BACKUP").await;
+        let target = scene.site("third").await;
+        let wait = order(&scene, &target);
+        within(seconds(10), "the freeze", || scene.first.is_in_phase("frozen")).await;
+        part(&scene, &scene.first, &target);
+        wait.abort();
+        keeper.restore(&scene.first, &[0]).await;
+        scene.first.server(0).reopen(true).await.unwrap();
+        scene.world.heal();
+        sleep(seconds(120)).await;
+        assert_eq!(target.status(0).superseded_groups, [scene.owner.id()]);
+        scene.first.crash_all();
+        scene.owner.reopen(Some(&target.hint())).await.unwrap();
+        let texts = texts(&history(&scene.owner, scene.stream).await);
+        assert_eq!(texts.last().unwrap(), "AFTER THE BACKUP");
+        scene.audit().await;
+    });
+}
+
+#[test]
+fn a_stopped_copy_erases_a_channels_present_name_once_its_successor_purges_that_and_can_still_go_on()
+ {
+    run(async {
+        let it = Guarded::new().await;
+        let (scene, site, owner) = (&it.scene, &it.scene.first, &it.scene.owner);
+        let regretted = scene.say("before").await + 1;
+        let channel = owner.create_channel("REGRETTED", Policy::Full).await.unwrap();
+        owner.send_text(channel, "news").await.unwrap();
+        scene.trim_log().await;
+        rescue_leaving_a_copy(&it).await;
+        owner.retract(scene.stream, regretted).await.unwrap();
+        sleep(seconds(120)).await;
+        assert!(!holds(site, "REGRETTED"), "the stopped copy keeps the channel's name");
+        let keeper = Keeper::new(&scene.world, "kept", site);
+        keeper.back_up().await.unwrap();
+        it.standby.crash_all();
+        keeper.restore(site, &[0]).await;
+        owner.reopen(Some(&site.hint())).await.unwrap();
+        assert_eq!(texts(&history(owner, channel).await), ["news"]);
+        let _third = scene.hand_off("third").await;
+        scene.audit().await;
+    });
+}
+
+#[test]
+fn a_handoff_to_a_standby_that_has_not_heard_of_a_loss_leaves_it_its_newer_copy() {
+    run(async {
+        let Guarded { scene, standby, home, .. } = &Guarded::new().await;
+        let keeper = Keeper::new(&scene.world, "kept", &scene.first);
+        keeper.back_up().await.unwrap();
+        scene.say("AFTER THE BACKUP").await;
+        sleep(seconds(5)).await;
+        [&scene.first, home].iter().for_each(|site| part(scene, site, standby));
+        keeper.restore(&scene.first, &[0]).await;
+        scene.owner.reopen(Some(&scene.first.hint())).await.unwrap();
+        let chain = scene.owner.chain().unwrap();
+        scene.mandate(&chain, standby, 1).await;
+        let (records, source) = (chain.records().to_vec(), scene.first.hint());
+        let order = key_of("owner").sign(chain.order(standby.key()));
+        let offer = PeerRequest::Offer { attempt: 1, records, order, source }.to_bytes();
+        scene.wire(Some(scene.first.key())).raw((standby, 0), Route::Server, offer).await;
+        assert!(standby.is_in_phase("receiving"));
+        scene.world.heal();
+        sleep(seconds(120)).await;
+        assert!(holds(standby, "AFTER THE BACKUP"), "the last copy of a commit is erased");
     });
 }

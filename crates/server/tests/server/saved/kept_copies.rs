@@ -225,7 +225,7 @@ fn no_refused_order_shows_whether_a_former_standby_keeps_a_copy() {
             sleep(seconds(5)).await;
             keeper.restore(&scene.first, &[0]).await;
             let stale = scene.owner.chain().unwrap().loss_order(standby.key());
-            scene.owner.reopen(None).await.unwrap();
+            scene.owner.reopen(Some(&scene.first.hint())).await.unwrap();
             sleep(seconds(90)).await;
             assert_eq!(standby.status(0).superseded_groups.len(), usize::from(is_kept));
             let chain = scene.owner.chain().unwrap();

@@ -13,6 +13,7 @@ pub mod feeds;
 pub mod full_disks;
 mod full_standbys;
 mod fuller_copies;
+mod hidden_surplus;
 mod kept_copies;
 pub mod lagging_replicas;
 mod lagging_standbys;

@@ -32,6 +32,32 @@ fn a_standby_with_room_for_one_copy_catches_up_after_a_burst() {
 }
 
 #[test]
+fn a_standby_with_room_for_one_copy_catches_up_after_a_burst_in_two_streams() {
+    lift_quotas();
+    run(async {
+        let (scene, standby) = scene_with_standby_of(112).await;
+        for _ in 0..30 {
+            sleep(seconds(1)).await;
+            scene.repeat(scene.stream, &"x".repeat(50_000), 20).await;
+        }
+        sleep(seconds(60)).await;
+        assert!(is_level(&scene).await);
+        part(&scene, &scene.first, &standby);
+        sleep(seconds(60)).await;
+        let circle = scene.owner.create_circle("other", Policy::Full).await.unwrap();
+        for stream in [scene.stream, circle].repeat(3) {
+            scene.repeat(stream, &"x".repeat(50_000), 60).await;
+        }
+        scene.trim_log().await;
+        scene.first.crash_all();
+        scene.first.start_all().await;
+        scene.world.heal();
+        sleep(seconds(180)).await;
+        assert!(is_level(&scene).await, "the standby stays behind");
+    });
+}
+
+#[test]
 fn a_standby_whose_disks_went_back_catches_up_with_a_source_that_has_none_of_its_ticks() {
     run(async {
         let (scene, standby) = scene_with_standby_of(256).await;

@@ -47,20 +47,22 @@ fn the_lag_counts_the_time_that_a_cut_was_on_its_way() {
         let it = with_standby_ahead(-540).await;
         let scene = &it.scene;
         part(scene, &scene.first, &it.standby);
-        write_mb(scene, scene.stream, 3).await;
+        let all = write_mb(scene, scene.stream, 3).await + 1;
         scene.world.set_uplink(&scene.first.config.replicas, link_of(1_000_000));
         scene.world.heal();
-        let copied = || it.standby.status(0).unsettled[0].copied;
-        let (before, mut saved) = (copied(), Vec::new());
+        let commits = || it.standby.status(0).unsettled[0].commits;
+        let mut saved = Vec::new();
+        // So the next cut is long on its way too, and has not come when the source is lost.
+        let meanwhile = "meanwhile ".repeat(1000);
         let write = async {
             loop {
                 sleep(seconds(1)).await;
-                scene.say("meanwhile").await;
+                scene.say(&meanwhile).await;
                 saved.push(Instant::now());
             }
         };
         let arrival = async {
-            while copied() == before {
+            while commits() < all {
                 sleep(ms(2)).await;
             }
         };
@@ -73,7 +75,7 @@ fn the_lag_counts_the_time_that_a_cut_was_on_its_way() {
         let (lag_s, asked) = (it.lag_s().await.unwrap(), Instant::now());
         it.rescue().await;
         let kept = texts(&history(&scene.owner, scene.stream).await);
-        let true_lag = asked - saved[kept.iter().filter(|it| *it == "meanwhile").count()];
+        let true_lag = asked - saved[kept.iter().filter(|it| **it == meanwhile).count()];
         assert!(
             seconds(3) < true_lag && true_lag < seconds(lag_s + 1),
             "{lag_s} s for {true_lag:?}"

@@ -1,0 +1,62 @@
+//! Where a group's streams ended at some points within a busy second, so that its standby can be sent that
+//! second in several whole cuts. The order between streams is not kept otherwise.
+//!
+//! Any point between two commands will do, and no outcome depends on one. So replicas need not agree on them.
+
+use std::sync::Arc;
+
+use guildhall_protocol::{GroupId, Time};
+use guildhall_store::Space;
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use crate::history::Stream;
+use crate::{Group, TenureId};
+
+/// The sizes that one log keeps, in 3 MiB. The oldest go first.
+const SIZES_MAX: usize = 1 << 17;
+
+/// A date, the tenure whose commits bear it, and how many the group had.
+pub type Place = (Time, TenureId, u64);
+/// Those of the streams that had commits of that date, in order.
+pub type Sizes = Arc<Vec<(Space, u64)>>;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Waypoints {
+    pub(crate) rows: OrdMap<Place, Sizes>,
+    /// The log's latest second, and what each group has committed in it since its last waypoint.
+    #[serde(skip)]
+    pub(crate) written: (Time, OrdMap<GroupId, u64>),
+}
+
+impl Waypoints {
+    pub(crate) fn new(rows: OrdMap<Place, Sizes>) -> Self {
+        Self { rows, ..Self::default() }
+    }
+
+    /// How many of its date's waypoints come before the commit at `index` of `stream`, which `tenure` has made.
+    pub fn before(&self, stream: &Stream, index: u64, (date, tenure): (Time, u32)) -> usize {
+        let id = TenureId { group: stream.tip().group(), number: tenure };
+        let is_before = |sizes: &Sizes| {
+            let found = sizes.binary_search_by_key(&stream.space, |it| it.0);
+            found.map_or(0, |at| sizes[at].1) <= index
+        };
+        self.rows.range((date, id, 0)..=(date, id, u64::MAX)).filter(|it| is_before(it.1)).count()
+    }
+
+    pub(crate) fn add(&mut self, group: &Group) -> Option<()> {
+        let streams = || group.streams.values();
+        let (date, number) = streams().map(|it| (it.tip().time(), it.tip().tenure())).max()?;
+        let mut sizes = Vec::from_iter(
+            streams().filter(|it| it.tip().time() == date).map(|it| (it.space, it.size())),
+        );
+        sizes.sort_unstable();
+        self.rows.insert((date, TenureId { number, ..group.id() }, group.commits()), sizes.into());
+        let mut count: usize = self.rows.values().map(|it| it.len() + 4).sum();
+        while count > SIZES_MAX {
+            let oldest = *self.rows.keys().next()?;
+            count -= self.rows.remove(&oldest)?.len() + 4;
+        }
+        Some(())
+    }
+}
