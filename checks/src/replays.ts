@@ -3,7 +3,7 @@
 
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Client, type Content, type Group, parseHint, SecretKey } from "guildhall";
+import { Client, type Content, type Group, parseHint, Refused, SecretKey } from "guildhall";
 import { PinnedTransport } from "guildhall/node";
 import { admit } from "./apps/users.js";
 import { type Server, startServer } from "./cluster.js";
@@ -81,7 +81,8 @@ const HABITS: Record<string, (play: Play) => Promise<string[]>> = {
     await sleep(2000);
     await group.retract(group.id, position);
     await command("handoff", frost.hint);
-    await group.sendText(group.id, newMark());
+    const outcome = await group.sendText(group.id, newMark()).catch((error: unknown) => error);
+    if (!(outcome instanceof Refused)) throw new Error("a retraction and a handoff have ended slow mode's wait");
     await command("handoff", ember.hint);
     return [];
   },
@@ -98,7 +99,7 @@ const HABITS: Record<string, (play: Play) => Promise<string[]>> = {
 
 async function begin([setting, habit]: [string, (typeof HABITS)[string]]) {
   const founder = await Founder.found(join(root, setting), ember.hint, "full");
-  const [{ id, link, profile }, owner] = [founder, founder.seenBy(founder.key)];
+  const [{ id, link, profile }, owner] = [founder, founder.seenBy(founder.keyring)];
   const command = (verb: string, ...words: string[]) => must("--profile", profile, verb, id, ...words);
   await nameStandby({ group: id, profile }, tower, note);
   await wholeAsOf({ group: id, profile });
