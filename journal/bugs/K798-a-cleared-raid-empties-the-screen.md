@@ -1,6 +1,6 @@
 # K798: a cleared raid leaves a first screen with no message
 
-**Fixed** for up to 800 withheld messages. Found by the tester of the fronts, a model: the case `fronts/07`.
+**Fixed, up to 1,088 purges.** Found by the tester of the fronts, a model: the case `fronts/07`.
 
 **Cause.** A screen counts withheld messages, since headers do. After 60 were purged, a newcomer got 50 withheld slots.
 
@@ -12,5 +12,12 @@
 
 **Tests.** `a_first_screen_reads_on_past_a_cleared_raid`, and its twin in `lost-stays.test.ts`.
 
-**Open beyond 800.** A join waits for its first screen, and must fetch every withheld header on the way back. Without a bound, one large raid would stall every later join, and a higher bound only moves the fault. So neither was built.
-The cure is a proven skip over purged ranges, which changes the wire. The expected failures are `a_first_screen_reads_on_past_a_large_cleared_raid`, in `known/purges.rs`, and its twin in `lost-stays.test.ts`.
+## Beyond 800
+
+The cure was thought to be a proven skip over purged ranges, which changes the wire. None is needed: a purge that the reader has verified *is* the proof that its ranges hold no text.
+So both clients ask next for what lies before those ranges. If that is withheld too, they read up to 1,088 further purges in one request. The screen lacks the withheld slots that were passed over, and paging has them.
+
+`a_first_screen_reads_on_past_a_large_cleared_raid` was the expected failure, in both clients. It now also has 12,000 messages under 12 purges, and 900 under 900.
+
+**What no design closes.** A reader must check each purge that it relies on, and a raid can be cleared by any number of them. So either a join waits without bound, or its screen can end among withheld messages, with the older ones a page away.
+The bound is now 800 withheld messages outside the unbroken runs that those purges name. Retractions are not passed over. The limit's test has 2,500 purges.

@@ -6,7 +6,6 @@ import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { Trail } from "../src/client/trail.js";
 import { Client, type Group, SecretKey, type Session, type TailMode, textOf } from "../src/index.js";
-import { knownBug } from "./known.js";
 import { pinned as transport } from "./resident.js";
 import { cluster } from "./running.js";
 import { vectors } from "./vectors.js";
@@ -196,7 +195,7 @@ test("a first screen reads on past a cleared raid", { timeout: 90_000 }, async (
   assert.deepEqual(await newcomer.read("sorry"), ["sorry", "welcome"]);
 });
 
-knownBug("K798: the first screen lacks")("a first screen reads on past a large raid", { timeout: 90_000 }, async () => {
+test("a first screen reads on past a large raid", { timeout: 90_000 }, async () => {
   const link = await cluster.found("Flooded", "full");
   const [raider, newcomer] = [new App("Full", false), new App("Messages", false)];
   await cluster.owner("send", "Flooded", "welcome");

@@ -4,8 +4,10 @@ import { leftAfter } from "../rules/window.js";
 import type { Commit } from "../verify/slots.js";
 import type { Window } from "../wire/requests.js";
 
-/** How many messages a screen goes back for some that can be read. */
+/** How many messages a screen fetches to find some that can be read. It fetches none that it knows to be purged. */
 const SEARCHED_MESSAGES_MAX = 800;
+/** How many purges it reads to know that. */
+export const PURGES_MAX = 1024;
 
 const messagesOf = (page: readonly Commit[]) => page.filter(({ header }) => header.class === "Message");
 const readableOf = (page: readonly Commit[]) => messagesOf(page).filter(({ entry }) => entry);
@@ -21,6 +23,15 @@ export function lacking(screen: Window, page: readonly Commit[]): number {
   // All that lies before an expired message has expired too.
   if (page.find(({ position }) => position === messages[0]?.purge)?.entry?.content.kind === "Expire") return 0;
   return Math.max(Math.min(messages.length, SEARCHED_MESSAGES_MAX - messages.length), 0);
+}
+
+export const lastWithheld = (page: readonly Commit[]) => messagesOf(page).findLast(({ entry }) => !entry);
+
+/** Where the run of positions begins that reaches up to `end`, and that moderators' purges among `commits` name. */
+export function beforePurged(end: bigint, commits: readonly Commit[]): bigint {
+  const ranges = commits.flatMap(({ entry }) => (entry?.content.kind === "Purge" ? entry.content.ranges : []));
+  ranges.sort((one, other) => Number(other.end - one.end));
+  return ranges.reduce((end, range) => (range.end >= end && range.start < end ? range.start : end), end);
 }
 
 /** With no more messages that can be read than `screen` asks for. */

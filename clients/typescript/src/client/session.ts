@@ -26,7 +26,7 @@ import { OfferWatch } from "./offer-watch.js";
 import { type Cursor, cursorAfter, cursorAt, isDue, left, pageMode, renumbered } from "./progress.js";
 import type { GroupReader } from "./reader.js";
 import type { Reply, Requester } from "./requester.js";
-import { lacking, trimmed } from "./screens.js";
+import { beforePurged, lacking, lastWithheld, PURGES_MAX, trimmed } from "./screens.js";
 import { SpotChecks } from "./spot-check.js";
 import { type Start, startOf } from "./start.js";
 import type { Keeper } from "./store.js";
@@ -227,14 +227,27 @@ export class Follower {
   /** Reads what `view` lacks of a screen of messages, since only the whole shows where it starts. */
   private async wholeScreen(view: StreamView): Promise<readonly Commit[]> {
     const [{ stream }, start] = [view.state.head, view.member.floor];
-    for (let { page } = view; ; ) {
-      const count = lacking(this.screen, page);
-      const end = page[0]?.position ?? endOf(view);
-      if (count === 0 || end <= start) return page;
-      const window = { kind: "MessagesBefore", start, end, count } as const;
-      const earlier = await this.parts.reader.read(stream, window, this.round.signal, true).catch((error: unknown) => {
+    const read = (window: Window) =>
+      this.parts.reader.read(stream, window, this.round.signal, true).catch((error: unknown) => {
         if (!(error instanceof Refused) || isFinal(error)) throw error;
       });
+    let laterPurges: readonly Commit[] = [];
+    for (let [page, reads] = [view.page, 0]; ; reads++) {
+      const [count, withheld] = [lacking(this.screen, page), lastWithheld(page)];
+      let end = page[0]?.position ?? endOf(view);
+      // A page that goes backwards has only the purges of its own slots. A large raid has many more.
+      if (withheld && count > 0 && end > start && reads === 1) {
+        const later = await read({
+          kind: "MessagesFrom",
+          start: withheld.position,
+          end: endOf(view),
+          count: PURGES_MAX,
+        });
+        laterPurges = later?.page ?? [];
+      }
+      if (withheld) end = beforePurged(end, [...page, ...laterPurges]);
+      if (count === 0 || end <= start) return page;
+      const earlier = await read({ kind: "MessagesBefore", start, end, count });
       // The user has been removed since, or there has been a loss. The tail will show that.
       if (earlier?.page.at(-1)?.index !== view.numbering.index(end) - 1n) return page;
       page = trimmed(this.screen, [...earlier.page, ...page]);
