@@ -1,6 +1,6 @@
 # K63: Readers took a history that no fold would make
 
-**Later: a puppet can no longer be a circle's heir.** Two other parts are open again, and no longer called limits. [A later section](#the-limits-again) has all three, and [the last](#what-only-a-whole-reading-finds) has their ends.
+**Later: [a demotion that a reader has seen is saved](#across-a-restart).** [Another section](#the-limits-again) has the parts that remain, and [the next](#what-only-a-whole-reading-finds) their arguments.
 
 **Outcome: closed by [warrants](../decisions/warrants.md).** The four expected failures pass. A right that was taken back unseen, a circle's succession and old creations are each a [stated limit](../../docs/promises.md#stated-limits). The rest is as it was written before that.
 
@@ -148,3 +148,11 @@ A reader with a disk could also keep the hashes there.
 That is a price, far past this product's. The reader who did read P is open, as the text says.
 
 **Heirs:** not refuted.
+
+## Across a restart
+
+**Fixed,** in both libraries. A saved state has, for each stream, the end of the reader's last run and up to 64 who lost their role in it, the demoted first. All 4,096 would add 128 KB to each save in a large group, nearly all for plain members who left.
+The tests are `a_reader_who_has_seen_a_demotion_knows_it_after_a_restart`, and its like in `false-histories.test.ts`.
+
+A gap still ends what is known, since it may hold a new promotion. A reader who reads the gap to find out is no reader who skips.
+To have the warrant show the *latest* promotion, and compare its deadline with the demotion's time, was weighed on paper. It cannot tell the two apart within 300 s, and readers of messages never see a demotion. It was not built.

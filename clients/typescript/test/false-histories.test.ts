@@ -26,14 +26,16 @@ test("a purge that a stranger signed is a lie to whoever reads any part of it", 
   await assert.rejects(screen, (error) => failedAs(error, "Warrant"));
 });
 
-test("a warrant is a lie once the reader has seen its right taken back, in another page", async () => {
+test("a warrant is a lie once the reader has seen its right taken back, in another page or run", async () => {
   const stream = new Stream(id).write(owner, CREATE).admit();
   const role = (role: "Member" | "Moderator") => stream.sign(owner, { kind: "SetRole", user: puppet.public, role });
   stream.warrants = [role("Moderator")];
   stream.commit(role("Member")).write(puppet, { kind: "Purge", ranges: [{ start: 1n, end: 2n }] });
-  const group = Object.assign(new Forger(), { streams: [stream] }).group();
+  const forger = Object.assign(new Forger(), { streams: [stream] });
+  const group = forger.group();
   await readAt(group, 2n);
-  await assert.rejects(readAt(group, 3n), (error) => failedAs(error, "Entry"));
+  for (const reader of [forger.client.restore(group.save()), group])
+    await assert.rejects(readAt(reader, 3n), (error) => failedAs(error, "Entry"));
 });
 
 test("an entry that stands in two pages is a lie", async () => {

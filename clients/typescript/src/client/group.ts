@@ -128,6 +128,7 @@ export class Group extends OwnerCalls {
     if (saved.chain.records.length > 0) directory.learn(saved.chain);
     for (const [server, silence] of saved.silences) directory.silences.set(server, silence);
     reader.restore(saved);
+    group.parts.requester.ledger.hindsight.recall(saved.deposed);
     group.parts.requester.losses.merge(null, saved.losses);
     cursors.merge(saved);
     for (const [stream] of saved.cursors) if (isChannel(stream)) reader.channels.add(stream);
@@ -198,6 +199,7 @@ export class Group extends OwnerCalls {
       ...reader.saved(),
       ...cursors,
       losses: this.parts.requester.losses.saved(),
+      deposed: this.parts.requester.ledger.hindsight.saved(),
       ...this.savedWrites(),
     };
   }

@@ -2,6 +2,7 @@
 
 import { base64urlnopad } from "@scure/base";
 import { Marker } from "../rules/markers.js";
+import { SavedDeposed } from "../verify/hindsight.js";
 import { vouched } from "../verify/statement.js";
 import { bool, decode, encode, type Infer, list, pair, struct, u8, u32, u64 } from "../wire/bcs.js";
 import { Head } from "../wire/entries.js";
@@ -32,7 +33,7 @@ const proven = {
 };
 const numbered = { ...proven, left: list(pair(Hash, Cursor)), losses: SavedLosses };
 const recorded = { ...numbered, record: SavedRecord, markers: list(Marker), trails: list(pair(Hash, SavedTrail)) };
-const Version7 = struct({ ...recorded, erased: SavedErased });
+const Version7 = struct({ ...recorded, erased: SavedErased, deposed: SavedDeposed });
 /** Written by release 0.6.0. */
 const Version6 = struct({ ...recorded, readers: list(pair(u32, u32)) });
 /** Written by release 0.5.0. */
@@ -64,10 +65,10 @@ export function readSaved(text: string): Saved {
   try {
     const bytes = base64urlnopad.decode(text.trim());
     if (bytes[0] === VERSION) return decode(Version7, bytes.subarray(1));
-    if (bytes[0] === 6) return { ...decode(Version6, bytes.subarray(1)), erased: [] };
+    if (bytes[0] === 6) return { ...decode(Version6, bytes.subarray(1)), erased: [], deposed: [] };
     if (bytes[0] === 5) {
       const { lists, ...old } = decode(Version5, bytes.subarray(1));
-      return { ...old, record: recordOf(lists), trails: [], erased: [] };
+      return { ...old, record: recordOf(lists), trails: [], erased: [], deposed: [] };
     }
     if (bytes[0] === 4) return fromVersion4(decode(Version4, bytes.subarray(1)));
     if (bytes[0] === 3) return withoutStatements(decode(Version3, bytes.subarray(1)));
@@ -102,6 +103,7 @@ function fromVersion4(old: Infer<typeof Version4>): Saved {
     markers: [],
     trails: [],
     erased: [],
+    deposed: [],
   };
 }
 

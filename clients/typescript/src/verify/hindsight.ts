@@ -6,8 +6,9 @@ import { isChannel } from "../rules/channels.js";
 import { isByAuthority, removedBy } from "../rules/entry.js";
 import { LIMITS } from "../rules/limits.js";
 import { needsOwner, refusalBy, rulesAfter } from "../rules/moderation.js";
+import { bool, type Infer, list, pair, struct, u64 } from "../wire/bcs.js";
 import type { Content, Entry } from "../wire/entries.js";
-import { type Hash, type Key, NO_RULES, type Role, type Rules } from "../wire/state.js";
+import { Hash, Key, NO_RULES, type Role, type Rules } from "../wire/state.js";
 import type { Chain } from "./chain.js";
 import { PastSettings, type Shown } from "./past-settings.js";
 import type { Linked } from "./slots.js";
@@ -15,6 +16,13 @@ import { needs } from "./warrants.js";
 
 /** Entries remembered, and moderators of one stream. */
 const REMEMBERED_MAX = LIMITS.slots;
+
+/** Of those who were, in a saved state. */
+const SAVED_MAX = 64;
+
+/** For each stream, the end of a run and who has lost their role in it. */
+export const SavedDeposed = list(struct({ stream: Hash, position: u64, id: Hash, users: list(pair(Key, bool)) }));
+export type SavedDeposed = Infer<typeof SavedDeposed>;
 
 /** Who may do what in a stream that has been seen from its start, with no gap. */
 interface Rights {
@@ -28,8 +36,11 @@ interface Rights {
 
 /** Who has been seen to lose their role, in the newest run of commits with no gap. A warrant shows only that a right was once given. */
 class Deposed {
-  private last: { readonly position: bigint; readonly id: Hash } | null = null;
-  private readonly users = new Set<Key>();
+  constructor(
+    public last: { readonly position: bigint; readonly id: Hash } | null = null,
+    /** Each with whether they are known to have had a role. Most who go had none. */
+    readonly users = new Map<Key, boolean>(),
+  ) {}
 
   check({ header, entry, position, id }: Linked, tenure: Key | undefined): void {
     const { last, users } = this;
@@ -41,10 +52,10 @@ class Deposed {
     const governs = needs(entry) !== null && !(content.kind === "Set" && content.value.kind === "Key");
     // A tenure's key may also be a member's, and then still expires messages and names heirs.
     check(!(governs && users.has(author) && author !== tenure), "Entry");
-    if (content.kind === "SetRole" && content.role === "Member") users.add(content.user);
+    if (content.kind === "SetRole" && content.role === "Member") users.set(content.user, true);
     else if (content.kind === "SetRole" || content.kind === "PassOwnership") users.delete(content.user);
     else if (content.kind === "Loss") users.clear();
-    else if (removed) users.add(removed);
+    else if (removed) users.set(removed, users.get(removed) ?? false);
   }
 }
 
@@ -71,6 +82,21 @@ export class Hindsight {
   checkPage(chain: Chain, shown: Shown): void {
     this.check(chain, shown.page);
     this.settings.check(chain, shown);
+  }
+
+  /** What a later run needs, to go on where this one has read to. Those who were demoted come first. */
+  saved(): SavedDeposed {
+    return [...this.deposed].flatMap(([stream, { last, users }]) => {
+      const first = [...users].sort((one, other) => Number(other[1]) - Number(one[1])).slice(0, SAVED_MAX);
+      return last && users.size > 0 ? [{ stream, ...last, users: first }] : [];
+    });
+  }
+
+  /** Takes on each run of `saved` that goes further than its own. */
+  recall(saved: SavedDeposed): void {
+    for (const { stream, position, id, users } of saved)
+      if ((this.deposed.get(stream)?.last?.position ?? -1n) < position)
+        this.deposed.set(stream, new Deposed({ position, id }, new Map(users)));
   }
 
   /** For a stream that the reader has left. */

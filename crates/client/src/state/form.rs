@@ -6,12 +6,14 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use guildhall_protocol::verify::Deposed;
 use guildhall_protocol::{
     Card, Chain, GroupId, Hint, Markers, Numbering, PublicKey, Signed, StreamId,
 };
 use serde::de::value::MapAccessDeserializer;
 use serde::de::{Error, MapAccess, SeqAccess, Visitor};
-use serde::{Deserialize, Deserializer, Serializer};
+use serde::ser::SerializeStruct;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::GroupState;
 use super::cursor::Cursors;
@@ -40,14 +42,30 @@ const FIELDS: &[&str] = &[
     "markers",
     "silences",
     "erased",
+    "deposed",
 ];
 
-pub fn serialize<S: Serializer>(least_tenure: &u32, serializer: S) -> Result<S::Ok, S::Error> {
-    // No chain comes near it, so a link that names such a tenure is as false with one less.
-    let tenure = (*least_tenure).min(HAS_ERASED - 1);
-    let flags =
-        if serializer.is_human_readable() { 0 } else { HAS_LOSSES | HAS_RECORD | HAS_ERASED };
-    serializer.serialize_u32(tenure | flags)
+impl Serialize for GroupState {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let flags =
+            if serializer.is_human_readable() { 0 } else { HAS_LOSSES | HAS_RECORD | HAS_ERASED };
+        let mut fields = serializer.serialize_struct("GroupState", FIELDS.len())?;
+        fields.serialize_field("id", &self.id)?;
+        // No chain comes near it, so a link that names such a tenure is as false with one less.
+        fields.serialize_field("least_tenure", &(self.least_tenure.min(HAS_ERASED - 1) | flags))?;
+        fields.serialize_field("chain", &self.chain)?;
+        fields.serialize_field("card", &self.card)?;
+        fields.serialize_field("hints", &self.hints)?;
+        fields.serialize_field("heads", &self.heads)?;
+        fields.serialize_field("cursors", &self.cursors)?;
+        fields.serialize_field("losses", &self.losses)?;
+        fields.serialize_field("record", &self.record)?;
+        fields.serialize_field("markers", &self.markers)?;
+        fields.serialize_field("silences", &self.silences)?;
+        fields.serialize_field("erased", &self.erased)?;
+        fields.serialize_field("deposed", &self.heads.deposed)?;
+        fields.end()
+    }
 }
 
 impl<'de> Deserialize<'de> for GroupState {
@@ -78,6 +96,8 @@ struct Stored {
     silences: BTreeMap<PublicKey, Silence>,
     #[serde(default)]
     erased: Erased,
+    #[serde(default)]
+    deposed: BTreeMap<StreamId, Deposed>,
 }
 
 #[derive(Default, Deserialize)]
@@ -92,7 +112,8 @@ struct StoredLosses {
 
 impl From<Stored> for GroupState {
     fn from(stored: Stored) -> Self {
-        let Stored { id, chain, card, hints, heads, cursors, markers, silences, .. } = stored;
+        let Stored { id, chain, card, hints, mut heads, cursors, markers, silences, .. } = stored;
+        heads.deposed = stored.deposed;
         let StoredLosses { numberings, trails, aside, own } = stored.losses;
         let is_released = !(own.is_empty() && stored.outbox.is_empty());
         Self {
@@ -167,6 +188,7 @@ impl<'de> Visitor<'de> for Fields {
                 false => next_if::<BTreeMap<u32, u32>, _>(&mut fields, has_record)
                     .map(|_| Erased::default())?,
             },
+            deposed: next_if(&mut fields, has_record && tenure & HAS_ERASED != 0)?,
         })
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use guildhall_protocol::limits::SNAPSHOT_STREAMS_MAX;
 #[cfg(feature = "planted")]
 use guildhall_protocol::verify::planted;
-use guildhall_protocol::verify::{Commit, Hindsight, Lie};
+use guildhall_protocol::verify::{Commit, Deposed, Hindsight, Lie};
 use guildhall_protocol::{Chain, Evidence, Head, Header, Signed, Statement, StreamId};
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +41,9 @@ pub(crate) struct StoredHeads {
     statements: Vec<Arc<Signed<Statement>>>,
     pub proven: Vec<(Head, u32)>,
     receipts: Vec<(Head, u32)>,
+    /// Earlier releases had none, so a state has it [at its end](super::form).
+    #[serde(skip)]
+    pub deposed: BTreeMap<StreamId, Deposed>,
 }
 
 impl Heads {
@@ -175,6 +178,7 @@ impl Heads {
     /// Adds the heads of `other`, except those of `base`, which these have already been held to.
     /// Nothing links two heads of a stream, so the earlier one waits as a receipt.
     pub fn merge(&mut self, other: Self, base: &Self) {
+        self.hindsight.recall(other.hindsight.deposed());
         let is_new = |new: &SignedHead| base.of(new.head.stream).all(|old| old.head != new.head);
         let mut unlinked = Vec::from_iter(other.receipts.all().filter(|it| is_new(it)).cloned());
         for mut new in other.proven.into_values().filter(is_new) {
@@ -203,17 +207,18 @@ impl Heads {
         };
         let proven = self.proven.values().filter(|it| self.lasts(it)).map(&mut row).collect();
         let receipts = self.receipts.all().filter(|it| self.lasts(it)).map(&mut row).collect();
-        StoredHeads { statements, proven, receipts }
+        StoredHeads { statements, proven, receipts, deposed: self.hindsight.deposed() }
     }
 }
 
 impl From<StoredHeads> for Heads {
-    fn from(StoredHeads { statements, proven, receipts }: StoredHeads) -> Self {
+    fn from(StoredHeads { statements, proven, receipts, deposed }: StoredHeads) -> Self {
         let load = |(head, index): (Head, u32)| {
             Some(SignedHead { head, statement: statements.get(index as usize)?.clone() })
         };
         let proven = proven.into_iter().filter_map(load).map(|kept| (kept.head.stream, kept));
         let mut heads = Self { proven: proven.collect(), ..Self::default() };
+        heads.hindsight.recall(deposed);
         receipts.into_iter().filter_map(load).for_each(|receipt| heads.receipts.insert(receipt));
         heads
     }

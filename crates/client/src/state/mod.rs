@@ -17,7 +17,6 @@ use guildhall_protocol::verify::check_statement;
 use guildhall_protocol::{
     Card, Chain, Contest, GroupId, Head, Hint, Markers, PublicKey, Signed, Statement, StreamId,
 };
-use serde::Serialize;
 
 use crate::record::{Erased, Record};
 use crate::state::cursor::Cursors;
@@ -28,10 +27,9 @@ use crate::{Error, Silence};
 
 /// What to store of a group between runs: its chain, addresses, signed heads, read positions and outbox.
 /// It holds no key, but does hold the user's own [last entries](crate::Group::lost). The chain is verified again when it is loaded.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug)]
 pub struct GroupState {
     pub(crate) id: GroupId,
-    #[serde(serialize_with = "form::serialize")]
     pub(crate) least_tenure: u32,
     pub(crate) chain: Option<Chain>,
     pub(crate) card: Option<Signed<Card>>,
@@ -44,7 +42,6 @@ pub struct GroupState {
     pub(crate) silences: BTreeMap<PublicKey, Silence>,
     pub(crate) erased: Erased,
     /// Those of the [`crate::Group`] that this came from, which a merge must not undo.
-    #[serde(skip)]
     pub(crate) rewinds: Vec<(StreamId, u64)>,
 }
 

@@ -1,6 +1,8 @@
 //! What commits that a reader has seen show about further ones, without the stream's whole state.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
 
 use super::past_settings::PastSettings;
 use super::recent::RecentEntries;
@@ -12,6 +14,9 @@ use crate::{
 
 /// Moderators of one stream, and those who were.
 const REMEMBERED_MAX: usize = PAGE_SLOTS_MAX as usize;
+
+/// Of those who were, in a saved state.
+const SAVED_MAX: usize = 64;
 
 /// The verifier holds each page and tail frame to a new one. A reader who keeps one holds them to
 /// each other too.
@@ -35,11 +40,12 @@ struct Rights {
 
 /// Who has been seen to lose their role, in the newest run of commits with no gap. A warrant shows
 /// only that a right was once given.
-#[derive(Default)]
-struct Deposed {
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Deposed {
     /// The position after the run, and its last commit.
     end: (u64, Option<CommitId>),
-    users: BTreeSet<PublicKey>,
+    /// Each with whether they are known to have had a role. Most who go had none.
+    users: BTreeMap<PublicKey, bool>,
 }
 
 impl Deposed {
@@ -55,16 +61,16 @@ impl Deposed {
         self.end = (header.position + 1, Some(commit.id()));
         let Some(entry) = commit.entry() else { return Ok(()) };
         // A tenure's key may also be a member's, and then still expires messages and names heirs.
-        let is_plain = self.users.contains(&entry.author) && entry.author != tenure;
+        let is_plain = self.users.contains_key(&entry.author) && entry.author != tenure;
         let governs = entry.needs().is_some() && entry.content.role_needed(true) > Role::Member;
         ensure(!(is_plain && governs), Lie::Entry)?;
         match entry.content {
-            Content::SetRole { user, role: Role::Member } => self.users.extend([user]),
+            Content::SetRole { user, role: Role::Member } => self.users.extend([(user, true)]),
             Content::SetRole { user, .. } | Content::PassOwnership { user, .. } => {
                 self.users.remove(&user);
             }
             Content::Loss { .. } => self.users.clear(),
-            _ => self.users.extend(entry.removes()),
+            _ => entry.removes().into_iter().for_each(|it| _ = self.users.entry(it).or_default()),
         }
         Ok(())
     }
@@ -86,6 +92,26 @@ impl Hindsight {
     pub fn check_page(&mut self, chain: &Chain, stream: &VerifiedStream) -> Result<(), Lie> {
         self.check(chain, stream.page())?;
         self.settings.check(chain, stream)
+    }
+
+    /// What a later run needs, to go on where this one has read to. Those who were demoted come first.
+    pub fn deposed(&self) -> BTreeMap<StreamId, Deposed> {
+        let saved = |Deposed { end, users }: &Deposed| {
+            let of = |kind| users.iter().filter(move |(_, had_role)| **had_role == kind);
+            let users = of(true).chain(of(false)).take(SAVED_MAX).map(|(user, it)| (*user, *it));
+            Deposed { end: *end, users: users.collect() }
+        };
+        let streams = self.deposed.iter().filter(|(_, it)| !it.users.is_empty());
+        streams.map(|(stream, it)| (*stream, saved(it))).collect()
+    }
+
+    /// Takes on each run of [`Self::deposed`] that goes further than its own.
+    pub fn recall(&mut self, saved: BTreeMap<StreamId, Deposed>) {
+        for (stream, deposed) in saved {
+            if self.deposed.get(&stream).is_none_or(|own| own.end.0 < deposed.end.0) {
+                self.deposed.insert(stream, deposed);
+            }
+        }
     }
 
     /// For a stream that the reader has left.

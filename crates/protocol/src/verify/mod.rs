@@ -21,7 +21,7 @@ mod tail;
 mod warrants;
 
 pub use commits::{AuthorCheck, CheckAll, Commit};
-pub use hindsight::Hindsight;
+pub use hindsight::{Deposed, Hindsight};
 pub use lie::Lie;
 pub use listing::{Rows, VerifiedListing};
 pub use offers::VerifiedOffers;

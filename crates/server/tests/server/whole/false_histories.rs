@@ -170,25 +170,47 @@ fn purges_by_those_who_have_since_lost_the_right_are_no_lie() {
     }
 }
 
+/// The authority hides a message behind the purge of a moderator who was demoted just before it. Returns
+/// the owner's device, and that message's position.
+async fn censored_by_a_deposed_moderator(scene: &Scene) -> (Group, u64) {
+    let (deposed, group, stream) = (scene.member().await, scene.owner.id(), scene.stream);
+    for role in [Role::Moderator, Role::Member] {
+        scene.owner.set_role(stream, deposed.id, role).await.unwrap();
+    }
+    let (start, purge) = (scene.say("unwelcome").await, scene.say("replaced").await);
+    let owner = key_of("owner");
+    let device = changed(scene, (&owner, None), None, |[message, last]| {
+        let (time, ranges) = (last.time(), Vec::from_iter(Some(start..purge)));
+        let entry =
+            Entry::sign(&deposed.key, group, stream, [0; 16], time, Content::Purge { ranges });
+        *message = message.withheld(group, stream, purge).unwrap();
+        *last = Slot::Full { time, entry, changes: vec![] };
+    });
+    (device.await, start)
+}
+
+/// A stated limit.
 #[test]
 #[should_panic(expected = "K63: the purge is taken")]
 fn a_deposed_moderators_purge_withholds_nothing_from_a_reader_who_skips() {
     run(async {
-        let (scene, owner) = (Scene::new(Policy::Full).await, key_of("owner"));
-        let (deposed, group, stream) = (scene.member().await, scene.owner.id(), scene.stream);
-        for role in [Role::Moderator, Role::Member] {
-            scene.owner.set_role(stream, deposed.id, role).await.unwrap();
-        }
-        let (start, purge) = (scene.say("unwelcome").await, scene.say("replaced").await);
-        let device = changed(&scene, (&owner, None), None, |[message, last]| {
-            let (time, ranges) = (last.time(), Vec::from_iter(Some(start..purge)));
-            let entry =
-                Entry::sign(&deposed.key, group, stream, [0; 16], time, Content::Purge { ranges });
-            *message = message.withheld(group, stream, purge).unwrap();
-            *last = Slot::Full { time, entry, changes: vec![] };
-        });
-        let read = device.await.read(stream, Window::From { start, count: 2 }).await;
+        let scene = Scene::new(Policy::Full).await;
+        let (device, start) = censored_by_a_deposed_moderator(&scene).await;
+        let read = device.read(scene.stream, Window::From { start, count: 2 }).await;
         assert!(read.is_err(), "K63: the purge is taken");
+    });
+}
+
+#[test]
+fn a_reader_who_has_seen_a_demotion_knows_it_after_a_restart() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (device, start) = censored_by_a_deposed_moderator(&scene).await;
+        device.read(scene.stream, Window::From { start: start - 1, count: 1 }).await.unwrap();
+        let state = guildhall_protocol::decode(&guildhall_protocol::encode(&device.state()));
+        let again = device.client().restore(state.unwrap());
+        let read = again.read(scene.stream, Window::From { start, count: 2 }).await;
+        assert_eq!(read.map(drop), lied(&scene, Lie::Entry), "K63: the purge is taken");
     });
 }
 
