@@ -7,6 +7,8 @@
 use curve25519_dalek::constants::{ED25519_BASEPOINT_POINT, EIGHT_TORSION};
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::{EdwardsPoint, Scalar};
+use ed25519_dalek::VerifyingKey;
+use ed25519_dalek::hazmat::{ExpandedSecretKey, raw_sign};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha512};
 
@@ -111,17 +113,15 @@ pub(crate) fn id_of(scalar: &Scalar) -> PublicKey {
 /// Ed25519 by a bare scalar. It tries nonces until the challenge is even, which cancels the point of
 /// order 2, so verifiers that do not multiply by the cofactor accept it too.
 pub(crate) fn sign(scalar: &Scalar, id: PublicKey, message: &[u8]) -> Signature {
-    let wide = |parts: &[&[u8]]| {
-        let digest = parts.iter().fold(Sha512::new(), |it, part| it.chain_update(part)).finalize();
-        Scalar::from_bytes_mod_order_wide(&digest.into())
-    };
+    let key = VerifyingKey::from_bytes(&id.0).expect("an id is a point");
     let attempt = |count: u32| {
-        let nonce = wide(&[scalar.as_bytes(), &id.0, &count.to_le_bytes(), message]);
-        let commitment = EdwardsPoint::mul_base(&nonce).compress().0;
-        let challenge = wide(&[&commitment, &id.0, message]);
-        let halves = [commitment, (nonce + challenge * scalar).to_bytes()];
-        let signature = Signature(std::array::from_fn(|at| halves[at / 32][at % 32]));
-        challenge.as_bytes()[0].is_multiple_of(2).then_some(signature)
+        let seed = Sha512::new().chain_update(scalar.as_bytes()).chain_update(count.to_le_bytes());
+        let hash_prefix = *seed.finalize().first_chunk().expect("a digest is longer");
+        let secret = ExpandedSecretKey { scalar: *scalar, hash_prefix };
+        let signature = raw_sign::<Sha512>(&secret, message, &key);
+        let challenge = Sha512::new().chain_update(signature.r_bytes()).chain_update(id.0);
+        let challenge = Scalar::from_hash(challenge.chain_update(message));
+        challenge.as_bytes()[0].is_multiple_of(2).then(|| Signature(signature.to_bytes()))
     };
     (0..=u32::MAX).find_map(attempt).expect("every other challenge is even")
 }

@@ -40,7 +40,8 @@ export function bind(secret: Hash, recovery: Key, namer: Key): { binding: Bindin
  */
 export function signBound(scalar: Uint8Array, id: Key, message: Uint8Array): Uint8Array {
   for (let count = 0; ; count++) {
-    const nonce = reduced(sha512(concatBytes(scalar, hexToBytes(id), numberToBytesLE(count, 4), message)));
+    const prefix = sha512(concatBytes(scalar, numberToBytesLE(count, 4))).subarray(0, 32);
+    const nonce = reduced(sha512(concatBytes(prefix, message)));
     const commitment = BASE.multiply(nonce).toBytes();
     const challenge = reduced(sha512(concatBytes(commitment, hexToBytes(id), message)));
     if (challenge % 2n === 0n)
