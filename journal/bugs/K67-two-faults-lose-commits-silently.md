@@ -137,3 +137,11 @@ Each commit needs a date, dates never fall, and the fold ends an invite by them.
 The first world is every lone server after a night off. The second takes two wrong clocks, which is past the one that is promised. Any wait before the leap only moves the line. The three tests in `known/wrong_clocks.rs` show what it costs.
 
 **A second reader, a model, refuted this as a limit.** The second row gives no wrong answer about an invite, and a leap of over 7 days is already treated so. It is a price: an operator's word after each stop of a server with no witness. The bug stays open.
+
+## Every leap needs a word
+
+**Fixed.** After a stop, a leap of over 10 minutes is followed only on a witness's word or the operator's, as one of over 7 days always was. The trial, its contradiction and the third clock's dispute are gone, about 90 lines.
+The three expected failures pass, in `whole/wrong_clocks.rs`.
+
+**The price.** A server with no witness that kept running needs `server confirm time` after each stop of over 10 minutes. Until then `status` fails, its dates are early, it makes no token, hands nothing off, and puts off the invites that the stop may have ended.
+To take the kernel's word that its clock is synchronized was weighed on paper. systemd's `ProtectClock` forbids that call, and tests would depend on their host.

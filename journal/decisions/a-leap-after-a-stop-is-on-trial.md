@@ -1,5 +1,7 @@
 # A leap after a stop is on trial
 
+**Replaced.** [Every leap needs a word](../bugs/K67-two-faults-lose-commits-silently.md#every-leap-needs-a-word), so there is no trial.
+
 A server cannot tell an outage from clocks that start ahead, and [followed them at once](leaps-of-time.md) for up to 7 days. Its time never falls, so three wrong seconds [did harm for months](../bugs/K67-two-faults-lose-commits-silently.md#one-boot-with-a-wrong-clock).
 
 It now serves by its saved time, as it does after a longer leap, until one of these:

@@ -277,17 +277,14 @@ impl LocalTenure {
 
     /// While the clocks claim a later time than is believed, nobody can say whether an invite that
     /// ends between the two has expired. So its use is put off, neither admitted nor refused. So is
-    /// its making, since its lifetime was counted from the time that is in doubt. While the leap is
-    /// about to be followed no invite is made at all, since that would cut any short.
+    /// its making, since its lifetime was counted from the time that is in doubt.
     async fn check_invites(&self, writes: &[Write]) -> Answer<()> {
         if self.shard().log.unconfirmed_time().is_none() {
             return Ok(());
         }
         let (cut, time) = (self.current().await?, self.shard().time());
-        let is_leap_near = self.shard().log.leap_wait_s().is_some();
         let expiry = |Write { addressed, .. }: &Write| {
             let key = match &addressed.entry.content {
-                Content::Invite { .. } if is_leap_near => return Some(0),
                 Content::Invite { terms, .. } => return Some(terms.expires),
                 Content::Join { invite, .. } => invite,
                 Content::Accept => &addressed.entry.author,

@@ -61,12 +61,6 @@ impl Clocks {
         }
     }
 
-    /// The earliest clock that has reached `floor`. A peer counts however long ago it was heard.
-    pub fn earliest_from(&self, wall: Duration, floor: Duration) -> Option<Duration> {
-        let peers = self.heard.iter().flatten().map(|heard| heard.wall + heard.at.elapsed());
-        peers.chain([wall]).filter(|clock| *clock >= floor).min()
-    }
-
     /// How far a peer's clock is ahead of `wall`.
     pub fn offset_ms(&self, peer: usize, wall: Duration) -> Option<i64> {
         Some((self.of(peer)?.wall.as_millis() as i64).saturating_sub(wall.as_millis() as i64))

@@ -167,11 +167,6 @@ impl<M: Machine> Log<M> {
         self.unconfirmed_time().unwrap_or(0).max(self.now())
     }
 
-    /// In how long the time will follow the clocks' leap after a stop, if that needs nobody's word.
-    pub fn leap_wait_s(&self) -> Option<u32> {
-        self.0.replica.time.lock().leap_wait_s(self.0.replica.host.clock.wall())
-    }
-
     /// The time and all doubts about it, for a log that is [laid out](crate::lay_out) from a backup.
     pub fn time_to_save(&self) -> time::SavedTime {
         self.0.replica.time.lock().as_of_now(self.0.replica.host.clock.wall())

@@ -46,9 +46,6 @@ pub struct Status {
     pub time: u32,
     /// What the clocks claim instead, if that is a leap which the operator has not confirmed.
     pub unconfirmed_time: Option<u32>,
-    /// In how long the time will follow them by itself, if it will.
-    #[serde(default)]
-    pub leap_wait_s: Option<u32>,
     /// By how much purges are late, since nobody has confirmed how long the server was stopped.
     #[serde(default)]
     pub unconfirmed_outage_s: u32,
@@ -233,7 +230,6 @@ pub fn status(replica: &Replica) -> Status {
     };
     let members = members.into_iter().map(describe).collect();
     let (time, unconfirmed_time) = (replica.now(), replica.time.lock().unconfirmed(wall));
-    let leap_wait_s = replica.time.lock().leap_wait_s(wall);
     let unconfirmed_outage_s =
         replica.time.lock().outages.spans().iter().map(|it| it.end - it.start).sum();
     let (held, applied_index) = (replica.wal.progress(), *replica.applied.borrow());
@@ -300,7 +296,6 @@ pub fn status(replica: &Replica) -> Status {
         clock_offsets_ms,
         time,
         unconfirmed_time,
-        leap_wait_s,
         unconfirmed_outage_s,
         damage_found: state.damage_found.clone(),
         copy_sign: held.is_copy.then(|| {

@@ -2,8 +2,8 @@
 //!
 //! It moves up to the second that two clocks have reached, unless that is a leap far beyond the
 //! time that has really passed. Then it runs on as it was, until the clocks come back or the
-//! operator confirms them. After all replicas were stopped, a leap is first on [trial](Trial), and nothing ages by it
-//! until the operator [agrees](crate::outages). It never falls: when it is a little ahead of the clocks, it runs slower.
+//! operator confirms them. After all replicas were stopped, a witness's word does too, but nothing ages by
+//! that leap until the operator [agrees](crate::outages). It never falls: when it is a little ahead of the clocks, it runs slower.
 //!
 //! A monotonic clock can leap too. The time is read every second, so a long step between two readings
 //! is either that or a stall. It is not counted, and if it was real the clocks make up for it.
@@ -19,12 +19,11 @@ use crate::clocks::{Bounds, Clocks, READING_LIFETIME};
 use crate::outages::Outages;
 use crate::pace::Paces;
 
-/// The longest leap that is believed while any replica has kept running.
+/// The longest leap that is believed with nobody's word. One that is followed can never be taken back, and
+/// after a stop an outage and wrong clocks look alike.
 const LEAP_MAX: Duration = Duration::from_secs(600);
-/// The longest after all were stopped, when an outage and a wrong clock look alike.
-const OUTAGE_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
-/// How long the clocks must keep to that. One that is wrong at a boot is mostly set right by then.
-const TRIAL: Duration = Duration::from_secs(120);
+/// Clocks that are further behind than this were reset, so time does not slow down to meet them.
+const EXCESS_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
 /// How far the time that an operator confirms may be from the clocks'.
 const CONFIRMATION_ERROR_MAX: Duration = Duration::from_secs(3600);
 /// How far another server's time may be ahead of this one's.
@@ -34,7 +33,7 @@ const SLEW: u32 = 16;
 /// Well below [`LEAP_MAX`], or the restart of an idle log would look like an outage.
 const SAVE_PAUSE_S: u32 = 300;
 const LEAPS_KEPT: usize = 16;
-/// What the time rests on, which decides how long a leap is believed.
+/// What the time rests on, which decides whose word makes it leap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 enum Basis {
     /// A new log, or one that has never saved its time.
@@ -45,23 +44,13 @@ enum Basis {
     Running,
 }
 
-/// A leap after a stop, while it is not followed. It could never be taken back.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Trial {
-    /// It is followed if the clocks still claim it at this time.
-    Until(Duration),
-    /// A witness's time is far short of it, so it needs another's word, or the operator's.
-    Contradicted,
-}
-
 /// When commands were given too early a time.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Doubts {
     /// Since when the time has been out of step with the clocks.
     since: Option<u32>,
     /// The latest of those spans that ended in a leap: their starts, and the times leapt to.
-    /// An empty span marks the start of a leap that one clock disputed. On disk, one that is
-    /// back to front is an outage.
+    /// On disk, one that is back to front is an outage.
     leaps: BTreeSet<(u32, u32)>,
 }
 
@@ -120,7 +109,6 @@ pub struct Reading {
     basis: Basis,
     doubts: Doubts,
     outages: Outages,
-    is_contradicted: bool,
 }
 
 pub struct AgreedTime {
@@ -136,7 +124,6 @@ pub struct AgreedTime {
     /// How much it has yet to lose to the clocks.
     excess: Duration,
     basis: Basis,
-    trial: Option<Trial>,
     /// Until both peers were heard, one of them may have a better basis.
     has_heard_both: bool,
     doubts: Doubts,
@@ -169,7 +156,6 @@ impl AgreedTime {
             at: Instant::now(),
             excess: Duration::ZERO,
             basis: if saved.is_some() { Basis::Saved } else { Basis::Nothing },
-            trial: None,
             has_heard_both: alone,
             saved_doubts,
             outages,
@@ -183,11 +169,8 @@ impl AgreedTime {
     }
 
     pub fn hear(&mut self, peer: usize, reading: Reading) {
-        let Reading { wall_ms, median_ms, time_ms, run, uptime_ms, basis, doubts, outages, .. } =
+        let Reading { wall_ms, median_ms, time_ms, run, uptime_ms, basis, doubts, outages } =
             reading;
-        if reading.is_contradicted {
-            self.contradict();
-        }
         self.outages.merge(outages);
         self.paces.hear(peer, run, Duration::from_millis(uptime_ms.into()));
         self.clocks.hear(
@@ -213,7 +196,7 @@ impl AgreedTime {
         self.raise(Duration::ZERO);
         self.excess = Duration::ZERO;
         if let Some(bounds) = self.bounds(wall) {
-            self.correct(wall, bounds);
+            self.correct(bounds);
             self.has_skipped = false;
         }
         seconds(self.time)
@@ -236,11 +219,10 @@ impl AgreedTime {
             basis: self.basis,
             doubts: self.doubts.clone(),
             outages: self.outages.clone(),
-            is_contradicted: self.trial == Some(Trial::Contradicted),
         }
     }
 
-    /// What the clocks claim, if that is a leap which is not believed, or is disputed.
+    /// What the clocks claim, if that is a leap which is not believed.
     pub fn unconfirmed(&mut self, wall: Duration) -> Option<u32> {
         self.now(wall);
         let Some(Bounds { earliest, latest }) = self.bounds(wall) else {
@@ -254,15 +236,7 @@ impl AgreedTime {
         };
         // After an outage, nothing speaks against the later of two clocks that differ.
         let claimed = if self.basis == Basis::Running { earliest } else { latest };
-        let certain = self.dissent(wall).unwrap_or(self.time);
-        (claimed > certain + LEAP_MAX).then(|| seconds(claimed))
-    }
-
-    /// In how long that leap will be followed with nobody's word, if it will.
-    pub fn leap_wait_s(&mut self, wall: Duration) -> Option<u32> {
-        self.now(wall);
-        let Trial::Until(end) = self.trial? else { return None };
-        Some(seconds(end.saturating_sub(self.time)))
+        (claimed > self.time + LEAP_MAX).then(|| seconds(claimed))
     }
 
     /// The operator's word, by which all earlier leaps were real too.
@@ -276,8 +250,8 @@ impl AgreedTime {
         true
     }
 
-    /// Another server's `time` ends the trial of a leap after a stop, if it is as near as a leap that is
-    /// believed. It contradicts the leap if it is far short of that, and could be right.
+    /// Another server's `time` makes a leap after a stop, if it is as near to the clocks as a leap that is
+    /// believed.
     ///
     /// Any member's home is a witness, so nothing ages on its word.
     pub fn hear_witness(&mut self, wall: Duration, time: u32) {
@@ -291,8 +265,6 @@ impl AgreedTime {
                 self.outages.note(seconds(start)..seconds(end));
             }
             self.follow(bounds);
-        } else if (seconds(start.saturating_sub(LEAP_MAX))..seconds(end)).contains(&time) {
-            self.contradict();
         }
     }
 
@@ -303,10 +275,6 @@ impl AgreedTime {
         self.leap(earliest);
     }
 
-    fn contradict(&mut self) {
-        self.trial = self.trial.and(Some(Trial::Contradicted));
-    }
-
     pub fn leaps(&self) -> Vec<Range<u32>> {
         let spans = self.doubts.leaps.iter().map(|&(start, end)| start..end);
         spans.filter(|span| !span.is_empty()).collect()
@@ -314,23 +282,6 @@ impl AgreedTime {
 
     fn bounds(&self, wall: Duration) -> Option<Bounds> {
         self.clocks.bounds(wall).filter(|_| self.has_heard_both || self.basis == Basis::Running)
-    }
-
-    /// The clock that disputes the last leap, while one does.
-    ///
-    /// After a stop, two clocks that are ahead look just like an outage and one that is behind. One
-    /// clock must not date anything, so the time follows the two. But a purge cannot be undone.
-    fn dissent(&self, wall: Duration) -> Option<Duration> {
-        let since = self.doubts.since.filter(|&it| self.doubts.leaps.contains(&(it, it)))?;
-        self.clock_between(wall, since, self.time)
-    }
-
-    /// After a stop, the earliest clock that is far short of `end`. One that is far before `start`,
-    /// which the time had reached, is surely wrong.
-    fn clock_between(&self, wall: Duration, start: u32, end: Duration) -> Option<Duration> {
-        let floor = Duration::from_secs(start.into()).saturating_sub(LEAP_MAX);
-        let clock = self.clocks.earliest_from(wall, floor)?;
-        (self.basis == Basis::Saved && clock + LEAP_MAX < end).then_some(clock)
     }
 
     /// Lets the time that has really passed pass, and makes the time at least `floor`.
@@ -348,40 +299,17 @@ impl AgreedTime {
         self.time = self.time.max(floor);
     }
 
-    /// Whether the time now follows clocks that are `lead` ahead of it.
-    fn judge(&mut self, lead: Duration) -> bool {
-        let trial = self.trial.take().unwrap_or(Trial::Until(self.time + TRIAL));
-        match self.basis {
-            Basis::Nothing => true,
-            Basis::Saved if LEAP_MAX < lead && lead <= OUTAGE_MAX => {
-                let has_passed = matches!(trial, Trial::Until(end) if end <= self.time);
-                self.trial = Some(trial).filter(|_| !has_passed);
-                has_passed
-            }
-            _ => lead <= LEAP_MAX,
-        }
-    }
-
-    fn correct(&mut self, wall: Duration, Bounds { earliest, latest }: Bounds) {
-        if self.judge(earliest.saturating_sub(self.time)) {
-            let (start, is_long) = (seconds(self.time), earliest > self.time + LEAP_MAX);
+    fn correct(&mut self, Bounds { earliest, latest }: Bounds) {
+        if self.basis == Basis::Nothing || earliest <= self.time + LEAP_MAX {
             self.leap(earliest);
-            if is_long && self.basis == Basis::Saved {
-                self.outages.note(start..seconds(earliest));
-            }
-            if is_long && self.clock_between(wall, start, earliest).is_some() {
-                let since = *self.doubts.since.get_or_insert(start);
-                self.note_leap((since, since));
-            }
         }
-        // Clocks that are further behind than that were reset, so time does not slow down to meet them.
         let excess = self.time.saturating_sub(latest);
-        self.excess = if excess <= OUTAGE_MAX { excess } else { Duration::ZERO };
+        self.excess = if excess <= EXCESS_MAX { excess } else { Duration::ZERO };
         let agree = latest - earliest <= LEAP_MAX;
         if agree {
             self.basis = self.basis.max(Basis::Saved);
         }
-        let is_settled = self.basis == Basis::Running || agree && self.dissent(wall).is_none();
+        let is_settled = self.basis == Basis::Running || agree;
         if earliest <= self.time && excess <= LEAP_MAX && is_settled {
             (self.basis, self.doubts.since) = (Basis::Running, None);
         } else if self.doubts.since.is_none() {
@@ -453,7 +381,6 @@ mod tests {
             basis,
             doubts,
             outages: Outages::default(),
-            is_contradicted: false,
         }
     }
 

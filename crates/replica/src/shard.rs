@@ -65,7 +65,7 @@ impl Shard {
         let row = |start, end, by_s| Misdated { start, end, by_s };
         let outages = self.log.outages().into_iter().map(|it| row(0, it.end, it.end - it.start));
         let leaps = self.log.leaps().into_iter().map(|it| row(it.start, it.end, u32::MAX));
-        // An outage goes before the leap that ended its trial, or earlier commits would be spared twice.
+        // An outage goes before the leap that a witness agreed to, or earlier commits would be spared twice.
         outages.chain(leaps).collect()
     }
 

@@ -37,6 +37,12 @@ impl Server {
         futures::future::try_join_all(ticks).await.map(drop).or(Err(ConfirmTimeError::Unsaved))
     }
 
+    /// For tests of a leap that only a witness has agreed to, in a group that has none.
+    #[doc(hidden)]
+    pub fn hear_witness(&self, time: Time) {
+        self.replica.shards.iter().for_each(|shard| shard.log.hear_witness(time));
+    }
+
     /// Takes the operator's word that the witnesses which groups wait for know nothing newer.
     pub async fn confirm_silence(&self) -> Result<(), Problem> {
         self.authority.confirm_silence().await

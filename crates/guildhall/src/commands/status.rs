@@ -301,14 +301,9 @@ fn describe_doubt(log: &guildhall_log::Status) -> Option<String> {
 
 fn describe_leap(log: &guildhall_log::Status) -> Option<String> {
     let (claimed, believed) = (timestamp(log.unconfirmed_time?), timestamp(log.time));
-    let doubt = match log.unconfirmed_time?.abs_diff(log.time) < 60 {
-        true => format!("two clocks say {claimed}, and purges wait for the third, which is behind"),
-        false => format!("the clocks say {claimed}, and the server goes by {believed}"),
-    };
-    let wait = log.leap_wait_s.map(|wait_s| format!(" for {wait_s} s more")).unwrap_or_default();
     Some(format!(
-        "  TIME NOT CONFIRMED: {doubt}{wait}. Set them right, or if that is the time, run `guildhall server \
-         confirm time {claimed}`"
+        "  TIME NOT CONFIRMED: the clocks say {claimed}, and the server goes by {believed}. Set them right, \
+         or if that is the time, run `guildhall server confirm time {claimed}`"
     ))
 }
 

@@ -10,8 +10,6 @@ use crate::cluster::{Cluster, ms, seconds};
 const HOUR: i64 = 3600;
 const DAY: i64 = 24 * HOUR;
 const YEAR: i64 = 365 * DAY;
-/// How long the clocks must keep to a leap after a stop.
-const TRIAL_S: u64 = 120;
 
 #[test]
 fn one_wrong_clock_neither_advances_nor_stops_time() {
@@ -144,69 +142,41 @@ fn a_leap_is_not_believed_after_restarts_either() {
 }
 
 #[test]
-fn two_clocks_that_start_ahead_of_the_third_are_disputed() {
-    for (third, is_third_right) in (0..3).flat_map(|it| [(it, true), (it, false)]) {
+fn two_clocks_that_start_ahead_of_the_third_move_no_time() {
+    for third in 0..3 {
         run(async {
             let (log, others) = (Timed::new(3).await, [(third + 1) % 3, (third + 2) % 3]);
-            let assert_disputed = async |unconfirmed| {
-                log.assert_time(6 * DAY - 1..=6 * DAY, unconfirmed).await;
-                let truth = (START_UNIX_SECONDS + log.began.elapsed().as_secs()) as i64;
-                for replica in log.cluster.replicas().map(|it| log.cluster.log(it)) {
-                    let disputed = replica.outages().iter().map(|it| it.len() as i64).sum::<i64>();
-                    let offset = i64::from(replica.now()) - disputed - truth;
-                    assert!((-3..=0).contains(&offset), "{offset} s are undisputed");
-                }
-            };
             for _ in 0..2 {
                 for replica in log.cluster.replicas() {
                     log.cluster.node(replica).power_loss();
-                    let offset = if replica == third { DAY } else { 6 * DAY };
+                    let offset = if replica == third { 0 } else { 6 * DAY };
                     log.cluster.node(replica).set_clock_offset(offset);
                 }
                 log.cluster.start_all().await;
-                sleep(seconds(TRIAL_S + 5)).await;
-                assert_disputed(Some(6 * DAY)).await;
+                sleep(seconds(HOUR as u64)).await;
+                log.assert_time(-20..=0, Some(6 * DAY)).await;
             }
-            // Its word stands while it is down.
-            log.cluster.kill(third);
-            sleep(seconds(30)).await;
-            log.cluster.start(third).await;
-            log.cluster.check().await;
-            assert_disputed(Some(6 * DAY)).await;
-
-            let (wrong, truth) =
-                if is_third_right { (&others[..], DAY) } else { (&[third][..], 6 * DAY) };
-            log.set_clocks(wrong, truth).await;
-            match is_third_right {
-                // Time does not go back.
-                true => assert_disputed(None).await,
-                false => log.assert_time(truth - 1..=truth, None).await,
-            }
+            log.set_clocks(&others, 0).await;
+            log.assert_time(-1..=0, None).await;
         });
     }
 }
 
 #[test]
-fn after_an_outage_one_clock_that_is_behind_needs_a_word_only_if_it_could_be_right() {
+fn after_an_outage_the_operators_word_sets_the_time_although_one_clock_is_behind() {
     for (wrong, offset) in (0..3).flat_map(|it| [-YEAR, -HOUR, 0].map(|offset| (it, offset))) {
         run(async {
             let log = Timed::new(3).await;
             for replica in log.cluster.replicas() {
                 log.cluster.node(replica).power_loss();
-                log.cluster.node(replica).set_clock_offset(if replica == wrong {
-                    offset
-                } else {
-                    DAY
-                });
+                let offset = if replica == wrong { offset } else { DAY };
+                log.cluster.node(replica).set_clock_offset(offset);
             }
             log.cluster.start_all().await;
-            sleep(seconds(TRIAL_S + 5)).await;
+            sleep(seconds(5)).await;
             let told = log.cluster.log(1);
-            assert_eq!(told.unconfirmed_time().is_some(), offset == 0);
-            if let Some(claimed) = told.unconfirmed_time() {
-                assert!(told.confirm_time(claimed));
-                sleep(seconds(3)).await;
-            }
+            assert!(told.confirm_time(told.unconfirmed_time().unwrap()));
+            sleep(seconds(3)).await;
             log.assert_time(DAY - 1..=DAY, None).await;
         });
     }
@@ -259,20 +229,15 @@ fn after_all_replicas_have_stalled_no_command_is_dated_early_unless_it_is_known(
 }
 
 #[test]
-fn ordinary_outages_and_corrections_need_no_operator_even_on_an_idle_log() {
+fn short_outages_and_corrections_need_no_operator_even_on_an_idle_log() {
     run(async {
         let log = Timed::new(1).await;
         for outages in 1..=3 {
-            log.switch_off(outages * 6 * DAY).await;
-            sleep(seconds(TRIAL_S)).await;
+            sleep(seconds(3 * HOUR as u64)).await;
+            log.switch_off(outages * 240).await;
         }
-        // This and the last outage together are longer than is believed.
-        sleep(seconds(3 * HOUR as u64)).await;
-        let offset = 25 * DAY - 2 * HOUR;
-        log.switch_off(offset).await;
-        sleep(seconds(TRIAL_S)).await;
-        log.set_clocks(&[0], offset + 300).await;
-        log.assert_time(offset + 299..=offset + 300, None).await;
+        log.set_clocks(&[0], 1020).await;
+        log.assert_time(1019..=1020, None).await;
         let (now, leaps) = (log.cluster.log(0).now(), log.cluster.log(0).leaps());
         assert!(leaps.iter().all(|leap| leap.end <= now - 60), "{leaps:?} at {now}");
     });

@@ -166,8 +166,16 @@ pub fn delay_flushes(site: &Site, delay: Duration) {
 }
 
 pub const DAY_S: i64 = 24 * 3600;
-/// By then a server with no witness has followed its clocks over a stop.
-pub const LEAP_WAIT: Duration = seconds(122);
+
+/// Has a server's time follow its clocks over a stop, on a witness's word and not the operator's.
+pub async fn leap(site: &Site) {
+    sleep(seconds(5)).await;
+    for replica in site.replicas() {
+        let claimed = site.status(replica).logs[0].unconfirmed_time;
+        claimed.into_iter().for_each(|time| site.server(replica).hear_witness(time));
+    }
+    sleep(seconds(5)).await;
+}
 
 /// Cuts the power of all replicas, and starts them with their clocks this far ahead.
 pub async fn boot_with_clocks(site: &Site, offset_s: i64) {

@@ -64,7 +64,7 @@ fn a_newcomer_to_a_large_group_has_little_until_a_day_has_passed_or_they_moderat
         scene.first.crash_all();
         sleep(24 * HOUR).await;
         scene.first.start_all().await;
-        sleep(crate::stage::LEAP_WAIT).await;
+        crate::stage::leap(&scene.first).await;
         scene.say("a day has passed").await;
         assert_eq!(flood(&scene, &raider, 0).await, 100);
     });
@@ -115,7 +115,7 @@ fn one_who_returns_to_a_large_group_takes_all_their_words_back_and_can_still_tal
         scene.first.crash_all();
         sleep(12 * HOUR).await;
         scene.first.start_all().await;
-        sleep(crate::stage::LEAP_WAIT).await;
+        crate::stage::leap(&scene.first).await;
         scene.say("what they wrote no longer counts").await;
         assert!(user.group.retract_all(stream).await.unwrap() >= 2000);
         assert_eq!(user.group.retract_all(stream).await.unwrap(), 0);

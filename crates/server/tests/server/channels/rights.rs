@@ -127,7 +127,7 @@ fn a_moderator_has_one_allowance_of_old_purges_for_all_channels() {
         scene.first.stop_all().await;
         scene.first.each(|node| node.set_clock_offset((RECENT_S + 60).into()));
         scene.first.start_all().await;
-        sleep(crate::stage::LEAP_WAIT).await;
+        crate::stage::leap(&scene.first).await;
         scene.first.server(0).confirm_time(scene.wire(None).now() + RECENT_S + 60).await.unwrap();
         let purge =
             async |channel, end| moe.group.purge(channel, Vec::from_iter(Some(1..end))).await.err();

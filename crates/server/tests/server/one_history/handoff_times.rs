@@ -38,7 +38,7 @@ async fn boot(site: &Site, offset_s: i64) {
 /// The same, and waits until its time has followed them.
 async fn boot_and_leap(site: &Site, offset_s: i64) {
     boot(site, offset_s).await;
-    sleep(crate::stage::LEAP_WAIT).await;
+    crate::stage::leap(site).await;
 }
 
 /// A new server whose clocks have always been this far ahead of the world's.

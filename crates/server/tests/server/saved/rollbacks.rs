@@ -187,7 +187,8 @@ fn three_clocks_that_start_days_ahead_purge_nothing_although_a_witness_agrees() 
         home.crash_all();
         home.each(|node| node.set_clock_offset((6 * DAY_S).into()));
         home.start_all().await;
-        sleep(crate::stage::LEAP_WAIT + seconds(60)).await;
+        crate::stage::leap(&home).await;
+        sleep(seconds(180)).await;
         assert_eq!(said(&scene).await, ["kept"]);
         for log in scene.first.statuses().iter().map(|it| &it.logs[0]) {
             assert!(log.unconfirmed_time.is_none() && log.unconfirmed_outage_s >= 6 * DAY_S - 600);
@@ -200,7 +201,7 @@ fn three_clocks_that_start_days_ahead_purge_once_the_operator_agrees() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
         restart_six_days_on(&scene).await;
-        sleep(crate::stage::LEAP_WAIT).await;
+        crate::stage::leap(&scene.first).await;
         assert_eq!(said(&scene).await, ["kept"]);
         assert!(scene.first.status(0).logs[0].unconfirmed_outage_s >= 6 * DAY_S);
         // Nothing else waits for that.

@@ -1,11 +1,12 @@
 //! Clocks that leap together, and servers that were switched off for a long time.
 
+use futures::FutureExt;
 use guildhall_client::{Error, View};
 use guildhall_protocol::{InviteLink, Policy, Refusal, Setting};
 use guildhall_server::ConfirmTimeError;
 
 use crate::harness::*;
-use crate::stage::LEAP_WAIT;
+use crate::stage::leap;
 
 const DAY_S: i64 = 24 * 3600;
 
@@ -115,7 +116,7 @@ fn two_clocks_that_start_days_ahead_of_the_third_purge_nothing() {
         site.crash_all();
         (0..2).for_each(|replica| site.node(replica).set_clock_offset(6 * DAY_S));
         site.start_all().await;
-        sleep(LEAP_WAIT + seconds(60)).await;
+        sleep(seconds(300)).await;
         assert_eq!(said(&scene).await, ["fresh"]);
         assert!(site.statuses().iter().all(|it| it.logs[0].unconfirmed_time.is_some()));
     });
@@ -132,10 +133,10 @@ fn after_an_outage_one_slow_clock_expires_no_invite() {
         (0..2).for_each(|replica| site.node(replica).set_clock_offset(2 * DAY_S));
         site.start_all().await;
         // One that was dated by the slow clock would be dead as soon as the leap is followed.
-        let began = Instant::now();
         scene.owner.invite(&[scene.stream], seconds(DAY_S as u64), None).await.unwrap_err();
         scene.say("meanwhile").await;
-        sleep(LEAP_WAIT.saturating_sub(began.elapsed())).await;
+        leap(site).await;
+        said(&scene).await;
         let link = invite(&scene, seconds(DAY_S as u64)).await;
         join(&scene, &link).await.unwrap();
         site.node(2).set_clock_offset(2 * DAY_S);
@@ -168,14 +169,14 @@ fn a_peers_short_start_does_not_stop_the_survivors_time() {
 }
 
 #[test]
-fn a_disputed_leap_ages_nothing_until_the_dispute_ends_in_its_favour() {
+fn a_leap_of_two_clocks_ages_nothing_until_the_operator_agrees() {
     for (third, end) in (0..3).flat_map(|it| ["one", "two", "word"].map(|end| (it, end))) {
         run(async {
             let scene = Scene::new(Policy::Full).await;
             let (site, others) = (&scene.first, [(third + 1) % 3, (third + 2) % 3]);
             scene.owner.set(scene.stream, Setting::RetentionS(Some(300))).await.unwrap();
             scene.say("old").await;
-            for wait in [LEAP_WAIT, seconds(5)] {
+            for wait in [seconds(122), seconds(5)] {
                 site.crash_all();
                 others.iter().for_each(|it| site.node(*it).set_clock_offset(2 * DAY_S));
                 site.start_all().await;
@@ -190,7 +191,10 @@ fn a_disputed_leap_ages_nothing_until_the_dispute_ends_in_its_favour() {
             assert_eq!(said(&scene).await, ["old", "new"]);
 
             match end {
-                "one" => site.node(third).set_clock_offset(2 * DAY_S),
+                "one" => {
+                    site.node(third).set_clock_offset(2 * DAY_S);
+                    leap(site).await;
+                }
                 "two" => others.iter().for_each(|it| site.node(*it).set_clock_offset(0)),
                 _ => {
                     let claimed = site.status(third).logs[0].unconfirmed_time.unwrap();
@@ -260,13 +264,14 @@ fn writes_land_once_and_in_order_while_the_time_catches_up_with_an_outage() {
         sleep(HOUR).await;
         scene.first.start_all().await;
         scene.world.set_delay(ms(50), ms(100));
-        sleep(LEAP_WAIT - seconds(30)).await;
+        scene.owner.snapshot().await.unwrap();
         let texts = Vec::from_iter((0..600_u32).map(|number| number.to_string()));
         let send = async |(number, text): (u32, &String)| {
             sleep(ms(70) * number).await;
             scene.owner.send_text(scene.stream, text).await.unwrap().header().time
         };
-        let times = futures::future::join_all((0..).zip(&texts).map(send)).await;
+        let sent = futures::future::join_all((0..).zip(&texts).map(send));
+        let (times, ()) = futures::join!(sent, sleep(seconds(25)).then(|()| leap(&scene.first)));
         assert!(times[599] - times[0] > 3000, "the time has not leapt meanwhile");
         assert_eq!(said(&scene).await, texts);
     });

@@ -4,10 +4,9 @@ use guildhall_client::{Error, View};
 use guildhall_protocol::{HandoffOutcome, Policy, Refusal};
 
 use crate::harness::*;
-use crate::stage::*;
+use crate::stage::{DAY_S, boot_with_clocks};
 
 #[test]
-#[should_panic(expected = "K67: the invite has ended")]
 fn clocks_that_are_wrong_for_minutes_after_a_boot_end_no_invite_with_no_witness() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
@@ -29,7 +28,6 @@ async fn boot_with_two_clocks_ahead(site: &Site) {
 }
 
 #[test]
-#[should_panic(expected = "K67: two clocks have ended the invite")]
 fn two_clocks_that_stay_ahead_after_a_boot_end_no_invite() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
@@ -44,7 +42,6 @@ fn two_clocks_that_stay_ahead_after_a_boot_end_no_invite() {
 }
 
 #[test]
-#[should_panic(expected = "K67: the handoff is held up")]
 fn two_clocks_that_were_ahead_hold_up_no_handoff_once_they_are_right() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
