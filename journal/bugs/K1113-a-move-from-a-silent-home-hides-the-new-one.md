@@ -1,6 +1,6 @@
 # K1113: a move from a silent home hides the new one
 
-**Open, behind a flag.** Since [key logs](../decisions/key-logs.md), a move that the former home cannot be told of is refused. With `--anyway` and no later `key sync` the bug stands (K1772), and `a_move_that_nobody_was_told_of_hides_no_group` is its expected failure. What follows is from before key logs.
+**Fixed.** [The new home tells the former one](#the-new-home-tells-it). What comes before that section is from before [key logs](../decisions/key-logs.md).
 
 Found by the tester of replaced keys, a model. The phone left a home that was down, and joined a group. A device restored from the former home replaced the key with exit 0, and the phone wrote on.
 
@@ -45,3 +45,19 @@ The story under "What nobody can know" is **open**, for [K1291's reason](K1291-a
 
 **Tests.** `a_home_that_only_a_silent_roster_named_holds_up_the_next_replacement`, which was the expected failure. `a_roster_that_took_the_key_unread_…` and its like in `recovery.test.ts` were seen to fail.
 `a_group_that_answers_only_the_announcement_may_have_had_that_key` ended by demanding success after such a roster had lost its home. It now demands the doubt, the stolen key's refusal, and success on the user's word.
+
+## The new home tells it
+
+With key logs a move from a silent home took `--anyway`, and the bug then stood until a `key sync` (K1772). All attempts had the *device* repeat the news, and the device is what gets stolen.
+
+A deposit now names the untold homes. The new home calls each every second, and after 30 days every minute. Both then keep the later parts of the head. So a replacement that the former home took first reaches the new one too.
+A home that has just started answers no recall for 3.5 s, by when each such call has come.
+
+| Option, weighed on paper | Why not |
+|---|---|
+| Drop `--anyway` | Nobody could leave a dead home. |
+| The join's proof names both homes, and authorities follow both | Every authority of that user would call a dead home for good. |
+
+**What no design closes.** The two homes cannot talk, or have been able to for under 3.5 s with no restart. Or the move was to no home. All whom the other device can ask then hold what they would had nobody moved. In the first two cases the key arrives by itself once they talk.
+
+**Tests.** `a_move_that_nobody_was_told_of_hides_no_group`, which was the expected failure, and `a_home_tells_a_former_one_of_a_move_that_it_was_down_for`.

@@ -1,6 +1,6 @@
 # K1115: a loss brings the old key back with the home up
 
-**Fixed for a new account. Open, with no fix possible, where the home is the group's only server.** Found by the tester of replaced keys, a model. After a declared loss the replaced key writes again, although the home answers. Either the home is the group's authority, or the user has closed their account and opened another since the replacement.
+**Fixed for a new account, and [for a server that names a witness](#with-a-witness). Otherwise a limit, where the home is the group's only server.** Found by the tester of replaced keys, a model. After a declared loss the replaced key writes again, although the home answers. Either the home is the group's authority, or the user has closed their account and opened another since the replacement.
 
 **Cause,** by reading. A home that is the authority loses the certificate in the same restore. A new account's vault has the certificate, but a plain deposit names no groups to bring it to.
 
@@ -21,3 +21,12 @@ An authority takes a certificate from anybody, so a member's client or home coul
 The manual said that a call to that server ends the old key. One that the server only relays, as a home, does not. The manual again says a call to the group, as 0.5.0's did.
 
 **Outcome: a [stated limit](../../docs/promises.md#stated-limits),** by these arguments. Its tests stay as they are, and fail if the limit ever goes.
+
+## With a witness
+
+Another reader found that the argument holds only with no witness. A server that names one serves nothing after a start until that has answered.
+
+**Fixed.** It now leaves each certificate there, before the replacement is answered, or else within 10 s of the witness's return. Once its log has gone back, each start takes them back before it serves. A certificate proves itself, so the witness is trusted only to keep it.
+The witness learns which users have replaced a key there. The test is `a_restored_server_takes_its_replaced_keys_back_from_its_witness`.
+
+A rescue is not covered: the standby is another server, and gets the key from the user's home or its own copy.

@@ -1,9 +1,23 @@
 # K1564: an unlisted group that cannot hear the home keeps the old key
 
-**Open.** A second reader found that it is a limit only for a link that has been down since the join. The expected failure cuts the link later, which could be closed.
+**Fixed, but for a server that has not reached the home since the join.**
 
-It takes two faults: the device that joined never listed the group, and the group's server is cut off from the home when the key is replaced. `key replace` then succeeds, and the old key works there until the link is back.
+It took two faults: the device that joined never listed the group, and the group's server was cut off from the home when the key was replaced. `key replace` succeeded, and the old key worked there until the link was back.
 
-The server cannot tell this home from a dead one, whose users must go on. The home cannot fail the replacement for a silent reader, since anyone can be one, and it does not know which of them have this user. Telling it at each join would narrow this to a link that has been down since the join, at a write for each join.
+**Fix.** An authority sends the home each committed join of a user who has a recovery key, and repeats that until the home answers. No join waits for it. The home checks the member's signature, and adds the group to what a recall returns.
+So both clients call that group as they do any listed one. They bring it the key, or say that they could not.
 
-**Expected failure.** `a_replacement_fails_if_a_group_that_nobody_lists_cannot_hear_the_home`, in `crates/client/tests/client/key_logs.rs`.
+| Option, weighed on paper | Why not |
+|---|---|
+| Fail the replacement if any reader of the home's list is silent | Anyone can be one. |
+| Name the silent readers to the client | One dead server would put every user of that home in doubt. |
+| Tell the home from the roster, with no entry | Any server could name a group that never answers, for any user. |
+| Have the join wait for the home | A round trip in each direct join, and none while the home is down |
+
+**Cost.** A home now knows its users' groups, also those that it never relayed. Each such join costs it a check of a signature and a row, in batches. Neither was measured, and the lab's users have no recovery key.
+
+**What no design closes.** The server has not reached the home since the join. The home and the other device have then been sent no byte about it, so they hold what they would had there been no join. To refuse that join would lock out every user of a dead home.
+
+**A price.** What waits to be told is in one replica's memory, 4,096 joins for each home. If that replica restarts first, or more are waiting, the group is as before the fix: it needs the link at the replacement.
+
+**Tests,** in `crates/client/tests/client/key_logs.rs`. `a_replacement_reaches_a_group_that_nobody_lists_and_that_cannot_hear_the_home` was the expected failure. It now cuts the link a second after the join, and the limit's test cuts it before.

@@ -1,6 +1,6 @@
 # K442: a moderator could destroy a guarded group's circles
 
-**Narrowed.** A circle that a moderator's kick would empty lies dormant for 30 days. The tests are in `crates/server/tests/server/dormant_circles.rs`.
+**Fixed, by [daily allowances](#seniors).** A circle that a moderator's kick would empty lies dormant for 30 days. The tests are in `dormant_circles.rs` and `stolen_moderators.rs`, in `crates/server/tests/server`.
 
 A kick or a ban takes a member out of every circle, and a circle with nobody left was erased in five minutes. So the thief of a moderator's key could destroy every circle of plain members.
 
@@ -55,8 +55,27 @@ It holds for all who govern the circle, since the heir can promote anyone and li
 
 It is a rule of the authority, kept as a mark among the refusals. A rule of the fold would need the group-wide kick in each circle's warrants, and would guard only against a lying authority, which can remove anyone from a circle anyway.
 
-**Costs.** An honest heir waits too, and so do the circle's moderators. The mark goes by dates, so a leap of time shortens the wait.
+**Costs.** An honest heir waits too, and so do the circle's moderators.
 
 **Test.** `a_moderators_kick_gives_nobody_the_right_to_erase_a_circle_for_thirty_days`, which was the expected failure.
 
 **The purges and bans stay open.** I had made them a stated limit. A second reader, a model, refuted that: a daily allowance for what hits members of long standing would leave the clearing of a raid free. Their expected failure stays.
+
+## Seniors
+
+A senior governs the group, or has been in it for over a week. In a guarded stream a moderator removes at most 32 of them in 24 hours, and a purge that takes a senior's text counts against the 1,024 positions a day that old messages have.
+
+| Question | Answer |
+|---|---|
+| Applying reads no disk, so who knows the authors? | The proposer reads the slots, and gives the cited one the time 0. No command changed. |
+| Does an audit then raise a false alarm? | No. It already allowed for a day that a recent purge had begun. |
+| Does a ban make a senior a stranger, whose texts are free? | No. A senior who goes leaves a mark for a week. |
+| Why not in the fold? | A withheld slot shows no author, so no copy could count. |
+
+The numbers are a judgement. They are rules of format 4, so earlier logs replay as they ran.
+
+**Cost.** Raiders who wait a week, or a senior's stolen key, need the owner past those numbers. A moderator's purge reads up to 1,024 slots.
+
+**What no design closes.** The thief does what the moderator may: all of that allowance each day, and anything against newcomers. A rule that spared newcomers would spare a raid, whose members send the same bytes.
+
+The heir's wait now also asks `due`, so a leap that only a witness has agreed to does not end it.

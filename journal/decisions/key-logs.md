@@ -46,7 +46,7 @@ A thief who holds the first key can sign anything, so the authority must be able
 | Mark new ids by a prefix alone | 16 bits take a second to find, and lock out one earlier user in 65,536 |
 | **A tweaked key, plus the point of order 2** | Chosen. No entry, row, chain or verifier changes. |
 
-The price is twenty lines of Ed25519 signing in each client, since no library signs with a bare scalar for such a key. Nonces are tried until the challenge is even, so every verifier accepts the result; a test shows that for AWS-LC. Nobody outside this project has reviewed the construction.
+Rust signs by `ed25519-dalek`'s `hazmat::raw_sign`. TypeScript has ten lines of its own, since `@noble/curves` signs only from a seed. Nonces are tried until the challenge is even, so every verifier accepts the result; a test shows that for AWS-LC. Nobody outside this project has reviewed the construction.
 Four bits of prefix spare 15 in 16 earlier ids the multiplication that finds the mark. A phrase had no spare bit, so new ones flip the checksum's last. A wrong word now passes one time in 8, where it was one in 16.
 
 The key that names a home is not the recovery key, because a user may save the phrase before they register. A device holds it until then.
@@ -60,6 +60,8 @@ The key that names a home is not the recovery key, because a user may save the p
 
 ## What no design closes
 
-An authority that cannot hear the home either admits the old key or locks out every user of a dead home. It admits it (K1564). A device that is restored with no server and a laptop that calls only the home share no server, so that device may not join without the phrase. For the same reason a move that the former home cannot be told of is refused without `--anyway`.
+An authority that cannot hear the home either admits the old key or locks out every user of a dead home. It admits it, and [tells the home of each join](../bugs/K1564-a-group-that-cannot-hear-the-home.md) so that the client can call it. A device that is restored with no server and a laptop that calls only the home share no server, so that device may not join without the phrase. For the same reason a move that the former home cannot be told of is refused without `--anyway`.
 The tester's script for that device demands that its join succeed, so it was run with one change: after a refusal, the device is restored from the home and joins.
 Earlier ids keep K430, as K1565. For them and for users with no home, each server still keeps the replacements that its groups have seen.
+
+A home forgets a user who unregisters with their first key and no next home. It keeps any other head, since a stolen key names this home for good, and only this home can say that it has ended.

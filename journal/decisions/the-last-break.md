@@ -11,7 +11,7 @@ This release breaks once more, to formats that can grow, and takes in what chann
 |---|---|---|---|---|
 | Growth | `Settings`, `Roots` and a channel's row end in tagged bytes | | A log's letters, memberships and index end in tagged bytes. Each member says which commands it can apply. | Built |
 | [Channels](channels.md) | `Channel`, `BeginChannel`; the list's root and a citation in `Roots` | Asks name channels | A table of the list and of past rights | Built |
-| Key logs | `Rehome` | A proof of the home; lists of changes | A residence in vaults | Built |
+| Key logs | `Rehome` | A proof of the home; lists of changes; joins, moves and certificates between servers | A residence in vaults; a table of key rows | Built |
 | Leases | | Leases, words and releases; rescues signed ahead; vouches by changes | A table of leases | Built |
 | Runs | | A start is recorded with the witness | A table of witnesses | Built |
 | Zones | | Membership in letters | Membership in the log | Built |

@@ -155,9 +155,14 @@ test("a replaced key neither reads in a group that nobody lists, nor joins one",
   const phone = new Client({ key, transport, home });
   const { group, session } = await phone.join(await cluster.found("Unlisted"));
   session.close();
+  const listed = async () => (await Client.recover(made.phrase ?? assert.fail(), { transport, home })).groups.length;
+  await laptop.deposit("unlisted", []);
+  while ((await listed()) === 0);
   const { client, groups } = await laptop.replacement([]);
-  assert.deepEqual([groups, await client.announceKeys([])], [[], { home: null, groups: new Map() }]);
+  // The group has pulled the key before anybody tells it. Its authority has told the home of the join.
   await assert.rejects(group.snapshot(), wrongKey);
+  const told = [groups.map(({ id }) => id), await client.announceKeys([])];
+  assert.deepEqual(told, [[group.id], { home: null, groups: new Map() }]);
   const link = await cluster.found("Next");
   await assert.rejects(phone.join(link), /your key is replaced/);
   await assert.rejects(new Client({ key, transport }).join(link), { failure: "UnprovenHome" });

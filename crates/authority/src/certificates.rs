@@ -7,14 +7,39 @@ use guildhall_protocol::{
     Addressed, Ask, ByUser, Certificate, Content, Problem, PublicKey, Refusal,
 };
 use guildhall_replica::{Answer, COMMAND_BYTES, Floor};
+use tokio::time::timeout;
 
-use crate::{Cut, LocalTenure};
+use crate::key_lists::SPREAD_LIMIT;
+use crate::{Authority, Cut, LocalTenure};
 
 impl Cut {
     /// Whether `ask` may be answered under its key, and by way of `relay`.
     pub fn check_asker(&self, ask: &Ask, relay: Option<PublicKey>) -> Result<(), Refusal> {
         self.group.check_key(&ask.user, ask.keys())?;
         self.check_relay(ask.user, relay)
+    }
+}
+
+impl Authority {
+    /// Keeps `certificate` for all of the server's groups, if it is news and there is room, and says if so.
+    pub(crate) async fn note_certificate(
+        &self,
+        user: PublicKey,
+        certificate: &Certificate,
+    ) -> Answer<bool> {
+        let (replica, first) = (&self.replica, self.replica.shards[0].view());
+        let news = first.unnoted_replacement(user, certificate.keys(user));
+        let Some(subject) = news.filter(|_| replica.memory.has_room_for_replacement()) else {
+            return Ok(false);
+        };
+        let Ok(_booking) = replica.space.book(Floor::Additions, COMMAND_BYTES).await else {
+            return Ok(false);
+        };
+        let place = Place { after: first.orders.count, id: None };
+        let ruling = Ruling { note: certificate.to_hex(), ..Ruling::default() };
+        let order = ServerOrder::Admin(AdminStep::Rule(vec![subject], Some(ruling)));
+        replica.shards[0].propose(&Command::Placed { place, order }).await?;
+        Ok(true)
     }
 }
 
@@ -74,17 +99,10 @@ impl LocalTenure {
         user: PublicKey,
         certificate: &Certificate,
     ) -> Answer<()> {
-        let (replica, first) = (self.replica(), self.replica().shards[0].view());
-        let keys = certificate.keys(user);
-        let news =
-            first.unnoted_replacement(user, keys).filter(|_| cut.group.keys_of(&user) == keys);
-        if let Some(subject) = news.filter(|_| replica.memory.has_room_for_replacement())
-            && let Ok(_booking) = replica.space.book(Floor::Additions, COMMAND_BYTES).await
+        if cut.group.keys_of(&user) == certificate.keys(user)
+            && self.authority.note_certificate(user, certificate).await?
         {
-            let place = Place { after: first.orders.count, id: None };
-            let ruling = Ruling { note: certificate.to_hex(), ..Ruling::default() };
-            let order = ServerOrder::Admin(AdminStep::Rule(vec![subject], Some(ruling)));
-            replica.shards[0].propose(&Command::Placed { place, order }).await?;
+            _ = timeout(SPREAD_LIMIT, Box::pin(self.authority.leave_keys())).await;
         }
         Ok(())
     }

@@ -31,6 +31,8 @@ impl Authority {
         self.replica.spawn(async move { authority.promises.follow(own).await });
         if shard.log.status().number == 0 {
             self.replica.spawn(crate::key_logs::keep_up(self.clone()));
+            self.replica.spawn(crate::key_logs::tell_former_homes(self.clone()));
+            self.replica.spawn(crate::key_logs::keep_leaving(self.clone()));
             self.replica.spawn(crate::polling::poll_witnesses(self.clone()));
             self.replica.spawn(crate::runs::record_start(self.clone()));
         }
@@ -228,6 +230,10 @@ impl Authority {
             }
             PeerRequest::KeyChanges(_) => return Err(bad_request("that is answered in parts")),
             PeerRequest::KeyHead(user) => self.key_head(user).await?,
+            PeerRequest::Joined(joins) => self.take_joins(joins).await?,
+            PeerRequest::Moved(user, head) => self.take_move(user, *head).await?,
+            PeerRequest::KeepKeys(keys) => self.keep_keys(caller, keys).await?,
+            PeerRequest::KeptKeys(first) => self.kept_keys(caller, first).await?,
             PeerRequest::News { tenure, chain } => self.take_news(caller, tenure, chain).await?,
             PeerRequest::Dependents { tenure } => self.tenure(tenure).dependents(caller).await?,
             PeerRequest::Foretold { tenure, attempt, rows } => {

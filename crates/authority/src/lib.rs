@@ -17,6 +17,7 @@ mod debts;
 mod dispatch;
 mod formers;
 mod founding;
+mod guards;
 mod handoff;
 mod key_lists;
 mod key_logs;

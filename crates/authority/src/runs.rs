@@ -35,7 +35,7 @@ pub async fn record_start(authority: Arc<Authority>) {
     }
     let run = replica.host.random.below(u64::MAX);
     let record = async {
-        while authority.record(run).await.is_none() {
+        while authority.record(run).await.is_none() || authority.regain_keys().await.is_none() {
             sleep(UPKEEP_PERIOD).await;
         }
     };

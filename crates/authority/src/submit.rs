@@ -8,6 +8,7 @@ use guildhall_protocol::{
 };
 use guildhall_replica::{Answer, Load, Retraction, check_supported, one, parts_of_text};
 
+use crate::key_logs::is_for_home;
 use crate::{ConfirmedCut, Cut, LocalTenure};
 
 /// A removal from the group also commits in each of the member's circles, so one command carries
@@ -166,8 +167,11 @@ impl LocalTenure {
             recent = self.recent().await?;
         }
         // Each entry's outcome, or else its place among `writes`.
-        let (mut known, mut writes) = (Vec::new(), Vec::<Write>::new());
+        let (mut known, mut writes, mut joins) = (Vec::new(), Vec::<Write>::new(), Vec::new());
         for (write, authentic) in checked {
+            if is_for_home(self.id.group, &write.addressed) {
+                joins.push((known.len(), write.addressed.entry.clone()));
+            }
             known.push(prejudge(&recent, &write, authentic).ok_or_else(|| {
                 let name = |it: &Write| (it.hashes.entry, it.addressed.stream);
                 writes.iter().position(|it| name(it) == name(&write)).unwrap_or_else(|| {
@@ -177,11 +181,18 @@ impl LocalTenure {
             }));
         }
         let retractions = self.cite(&mut writes).await?;
+        self.weigh_erasures(&mut writes).await?;
         let _quotas =
             self.replica().book_quotas((&recent.group, recent.time), &writes, &retractions)?;
-        let parts = parts_of_text(writes.iter().map(|write| &write.addressed));
-        let _held =
-            self.replica().admission.admit(vec![Load::GroupWrites(self.id.group); parts])?;
+        let (group, wide) = (self.id.group, self.id.group.stream());
+        let loads = |is_circle, load: Load| {
+            let sent = writes.iter().map(|write| &write.addressed);
+            let is_in_circle = |it: &Addressed| it.stream != wide && !it.stream.is_channel();
+            vec![load; parts_of_text(sent.filter(|it| is_in_circle(it) == is_circle))]
+        };
+        let loads =
+            [loads(false, Load::GroupWrites(group)), loads(true, Load::CircleWrites(group))];
+        let _held = self.replica().admission.admit(loads.concat())?;
         let _memory =
             self.replica().memory.book_writes((&recent.group, recent.time), &writes).await?;
         let _booking = self.replica().space.book_writes(&recent.group, &writes).await?;
@@ -200,11 +211,15 @@ impl LocalTenure {
                 break cut;
             }
         };
+        let outcomes =
+            Vec::from_iter(known.into_iter().map(|it| it.unwrap_or_else(|at| written[at])));
+        joins.retain(|(at, _)| !matches!(outcomes[*at], Written::Refused(_)));
+        joins.into_iter().for_each(|(_, entry)| self.authority.report_join(&cut.group, entry));
         for (user, certificate) in &entering {
             // The entries stand. If this fails, the user's next request does it.
             _ = Box::pin(self.note_replacement(&cut, *user, certificate)).await;
         }
-        Ok((cut, known.into_iter().map(|known| known.unwrap_or_else(|at| written[at])).collect()))
+        Ok((cut, outcomes))
     }
 
     /// Reads the slots that retractions and purges cite, if their authors are in those streams.

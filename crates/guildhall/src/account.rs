@@ -200,9 +200,13 @@ impl Account {
             reach.is_move_untold = !untold.is_empty();
         })?;
         for (server, error) in untold {
+            let next = match client.options().home {
+                Some(_) => "your new home goes on calling it",
+                None => "later run `guildhall --phrase key sync` here",
+            };
             self.output.warn(format_args!(
-                "your former home {server:.12} was not told: {}; later run `guildhall --phrase key sync` \
-                 here, or on each of your other devices: guildhall key restore SERVER",
+                "your former home {server:.12} was not told: {}; {next}. If it is gone for good, run \
+                 on each of your other devices: guildhall key restore SERVER",
                 Failure::from(error).cause
             ));
         }

@@ -78,6 +78,7 @@ impl View {
                 Some(closed) => self.vaults.insert(closed.into()),
                 None => self.vaults.remove(&user),
             }
+            self.drop_key_rows(user);
             self.vaults.closures += 1;
         }
         if self.accounts.has(&user) { Outcome::Rejected } else { Outcome::Done }

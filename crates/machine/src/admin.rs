@@ -2,7 +2,7 @@
 
 use guildhall_protocol::{Block, Blocked, GroupId, Hash, Problem, PublicKey, Time};
 
-use crate::{AdminStep, Changes, Outcome, Ruling, Subject, TenureId, View, Write};
+use crate::{AdminStep, Changes, Due, LogTime, Outcome, Ruling, Subject, TenureId, View, Write};
 
 impl View {
     fn check(&self, subject: Subject, what: Blocked) -> Result<(), Problem> {
@@ -43,9 +43,20 @@ impl View {
         self.accounts.has(user) && self.check_user(*user).is_ok()
     }
 
-    pub fn is_live_token(&self, token: Hash, now: Time) -> bool {
+    fn is_live_token(&self, token: Hash, now: Time) -> bool {
         let terms = self.rulings.get(&Subject::Token(token)).and_then(|ruling| ruling.token);
         terms.is_some_and(|terms| terms.used < terms.uses && now <= terms.expires)
+    }
+
+    /// Whether a token that has uses left has expired.
+    pub fn token_due(&self, token: Hash, time: &LogTime) -> Due {
+        let Some(&Ruling { since, token: Some(terms), .. }) =
+            self.rulings.get(&Subject::Token(token))
+        else {
+            return Due::Yes;
+        };
+        let life_s = terms.expires.saturating_sub(since).saturating_add(1);
+        if terms.used < terms.uses { time.due(since, life_s) } else { Due::Yes }
     }
 
     pub fn has_live_token(&self, now: Time) -> bool {

@@ -106,6 +106,7 @@ impl View {
             }
             Command::Placed { place, order } => self.obey(place, order, changes),
             Command::Admin(step) => Some(self.admin_step(step, changes)),
+            Command::KeyRows(steps) => Some(self.key_steps(steps)),
             Command::Deposit(vault) => Some(self.deposit(&vault)),
             Command::Unregister { user, handle, key } => Some(self.unregister(user, &handle, key)),
             Command::Halt { tenure, halt } => self.halt(tenure, halt, changes),

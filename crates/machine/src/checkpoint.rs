@@ -104,7 +104,7 @@ pub fn spaces_of_stream(blocks: Space) -> [Space; 5] {
 fn spaces(view: &View) -> BTreeSet<Space> {
     let mut twice = vec![ROOT.space, orders::SPACE, losses::SPACE, leases::SPACE, deposits::SPACE];
     let mut once = Vec::new();
-    twice.extend([witnesses::SPACE, added::SPACE, plain::BEATS, plain::WAYPOINTS]);
+    twice.extend([witnesses::SPACE, added::SPACE, plain::BEATS, plain::WAYPOINTS, plain::KEY_ROWS]);
     for group in view.groups.values() {
         twice.extend(spaces_of_tenure(group.id(), group.tenure.arrival));
         for stream in group.streams.values() {
@@ -198,6 +198,7 @@ fn load_from(
         deposits: deposits::load(store)?,
         orders: orders::load(store)?,
         leases: leases::load(store)?,
+        key_rows: plain::load(store, plain::KEY_ROWS)?,
         beats: plain::load(store, plain::BEATS)?,
         waypoints: crate::Waypoints::new(plain::load(store, plain::WAYPOINTS)?),
         stored_losses: losses::load(store)?,

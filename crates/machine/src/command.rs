@@ -217,6 +217,8 @@ pub enum Command {
     Veil {
         tenure: TenureId,
     },
+    /// Changes what is kept so that no replacement is missed.
+    KeyRows(Vec<crate::KeyStep>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -104,6 +104,7 @@ impl Command {
             | Witnessed(_)
             | WentBack { .. }
             | Admin(_)
+            | KeyRows(_)
             | Deposit(_) => None,
             Register { .. } | RegisterWithToken { .. } | Unregister { .. } | Placed { .. } => None,
         }

@@ -96,6 +96,7 @@ impl Digest {
         let handles = [&old, &new].map(|view| view.accounts.handles());
         changed(&mut rows, handles[0], handles[1], |handle, user| row("account", handle, user));
         changed(&mut rows, old.vaults.rows(), new.vaults.rows(), |user, it| row("vault", user, it));
+        changed(&mut rows, &old.key_rows, &new.key_rows, |key, it| row("key", key, it));
         changed(&mut rows, &old.rulings, &new.rulings, |subject, it| row("ruling", subject, it));
         changed(&mut rows, &old.orders.last, &new.orders.last, |thing, it| row("order", thing, it));
         changed(&mut rows, &old.witnesses, &new.witnesses, |key, it| row("witness", key, it));

@@ -35,6 +35,7 @@ impl View {
             beats,
             accounts,
             vaults,
+            key_rows,
             rulings,
             orders,
             ticks,
@@ -51,7 +52,7 @@ impl View {
         let accounts = &(accounts.handles(), indexed, accounts.len());
         add("the log", &[("added rows", added)]);
         add("the log", &[("time", time), ("directory", directory), ("offers", offers)]);
-        add("the log", &[("witnesses", witnesses)]);
+        add("the log", &[("witnesses", witnesses), ("key rows", key_rows)]);
         add("the log", &[("mandates", mandates), ("accounts", accounts), ("vaults", vaults)]);
         add("the log", &[("rulings", rulings), ("ticks", ticks), ("lineage", lineage)]);
         add("the log", &[("orders", orders), ("stored losses", stored_losses)]);

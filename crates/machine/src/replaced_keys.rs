@@ -17,6 +17,15 @@ impl View {
         })
     }
 
+    /// Those that this server's groups have seen, each with its user.
+    pub fn noted_certificates(&self) -> impl Iterator<Item = (PublicKey, Certificate)> {
+        let rows = self.rulings.range(Subject::Replaced(PublicKey::ZERO, RecoveryId([0; 16]), 0)..);
+        rows.filter_map(|(subject, ruling)| match *subject {
+            Subject::Replaced(user, ..) => Some((user, Certificate::from_hex(&ruling.note)?)),
+            _ => None,
+        })
+    }
+
     /// What is to be kept, if a group's `keys` of `user` are news to the server.
     pub fn unnoted_replacement(&self, user: PublicKey, keys: Keys) -> Option<Subject> {
         let recovery = keys.recovery?;

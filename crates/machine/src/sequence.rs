@@ -8,6 +8,7 @@ mod heirs;
 mod homes;
 mod late_joins;
 mod late_leaves;
+mod seniors;
 
 use std::hint::black_box;
 use std::sync::Arc;
@@ -477,6 +478,7 @@ impl Sequencer<'_> {
             self.group.check_purge(&write, self.rules)?;
         }
         self.check_erasure(&write)?;
+        let marks = self.check_removal(&write.addressed)?;
         let change_of_link = self
             .rules
             .has(Rule::TiedInvites)
@@ -523,6 +525,7 @@ impl Sequencer<'_> {
                 header
             }
         };
+        self.keep_marks(marks);
         self.note_run();
         if let Some(change) = change_of_link.flatten() {
             self.group.change_link(change, self.rules);

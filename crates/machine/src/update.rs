@@ -67,6 +67,7 @@ impl Update {
                 orders: changed(&old.leases.orders, &new.leases.orders)?,
                 ..Leases::default()
             },
+            key_rows: changed(&old.key_rows, &new.key_rows)?,
             rulings: changed(&old.rulings, &new.rulings)?,
             orders: Orders { last: changed(&old.orders.last, &new.orders.last)?, ..new.orders },
             ..new.clone()
@@ -96,11 +97,24 @@ impl Update {
         part.vaults.rows().values().for_each(|vault| kept.vaults.insert(vault.clone()));
         kept.leases.holders.extend(part.leases.holders.clone());
         kept.leases.orders.extend(part.leases.orders.clone());
+        kept.key_rows.extend(part.key_rows.clone());
         kept.rulings.extend(part.rulings.clone());
         kept.orders.last.extend(part.orders.last.clone());
         let orders = Orders { last: kept.orders.last, ..part.orders };
-        let View { groups, directory, offers, accounts, vaults, rulings, leases, .. } = kept;
-        View { groups, directory, offers, accounts, vaults, rulings, orders, leases, ..part }
+        let View { groups, directory, offers, accounts, vaults, key_rows, rulings, leases, .. } =
+            kept;
+        View {
+            groups,
+            directory,
+            offers,
+            accounts,
+            vaults,
+            key_rows,
+            rulings,
+            orders,
+            leases,
+            ..part
+        }
     }
 }
 

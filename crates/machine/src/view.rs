@@ -36,6 +36,7 @@ pub struct View {
     /// Only the first log has any.
     pub accounts: Arc<Accounts>,
     pub vaults: crate::Vaults,
+    pub key_rows: crate::KeyRows,
     pub rulings: crate::Rulings,
     pub orders: crate::Orders,
     pub ticks: Arc<Ticks>,

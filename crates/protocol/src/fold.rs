@@ -20,6 +20,18 @@ pub struct Facts {
     pub author: Hash,
 }
 
+impl Facts {
+    /// For a recent purge that the authority counts as if it were old, since it hits a senior.
+    pub fn weighed(self) -> Self {
+        Self { time: 0, ..self }
+    }
+
+    /// See [`Self::weighed`].
+    pub fn is_weighed(self) -> bool {
+        self.time == 0
+    }
+}
+
 /// Where an entry is about to go.
 pub(crate) struct Place<'a> {
     /// At `position`, or before it if the slots between were hashed elsewhere.

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use crate::ending::extended;
 use crate::{
     Binding, Certificate, Content, Cosignature, Ending, Entry, GroupId, Hash, Hint, HomeProof,
-    Keys, Note, Phrase, PublicKey, Residence, Sealed, SecretKey, Signature, Signer, StreamId,
-    Tagged, Vault,
+    KeyHead, Keys, Note, Phrase, PublicKey, Residence, Sealed, SecretKey, Signature, Signer,
+    StreamId, Tagged, Vault,
 };
 
 /// A user's keys. It is secret, and serializes without the phrase.
@@ -282,21 +282,19 @@ impl Keyring {
         let notes = notes.into_iter().map(|it| it.seal(Some(certificate.number), &self.signing));
         let notes = self.escrow.iter().cloned().chain(notes).collect();
         Some(Vault {
-            user: self.user(),
-            certificate,
             notes,
-            markers: None,
-            gap: None,
-            residence: None,
+            ..Vault::of_head(self.user(), KeyHead { certificate, residence: None })
         })
     }
 
-    /// The notes of `vault` that one of the user's signing keys has sealed. It takes the phrase.
+    /// The notes of `vault` that one of the user's signing keys has sealed, and one for each group that
+    /// the home has been told of. It takes the phrase.
     pub fn open(&self, vault: &Vault) -> Vec<Note> {
         let open = |sealed: &Sealed| match sealed.number? {
             0 => sealed.open(&self.first),
             number => sealed.open(&self.phrase.as_ref()?.signing(number)),
         };
-        vault.notes.iter().filter_map(open).collect()
+        let joined = vault.joined.iter().map(|&id| Note::Group { id, hints: Vec::new() });
+        vault.notes.iter().filter_map(open).chain(joined).collect()
     }
 }

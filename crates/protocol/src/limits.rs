@@ -35,9 +35,11 @@ pub const PURGE_RANGES_MAX: usize = 256;
 /// Ranges in the list of the texts that are [missing](crate::Content::Missing) after a loss.
 pub const MISSING_RANGES_MAX: usize = 2048;
 /// In a [guarded](crate::Rules::guarded) stream, positions in one purge by a moderator. Also in all
-/// of their purges of one day that begin before what is [recent](RECENT_S).
+/// of their purges of one day that begin before what is [recent](RECENT_S), or take a senior's text.
 pub const PURGE_POSITIONS_MAX: u32 = 1024;
-/// A moderator can purge any number of messages that are younger than this: 7 days.
+/// In a guarded stream, the seniors whom a moderator may kick or ban in any 24 hours.
+pub const SENIOR_REMOVALS_MAX: u32 = 32;
+/// 7 days. A moderator can purge any number of younger messages, by members who are no older.
 pub const RECENT_S: u32 = 7 * 24 * 3600;
 /// The longest wait of slow mode: a day.
 pub const SLOW_S_MAX: u32 = 24 * 3600;

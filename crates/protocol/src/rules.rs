@@ -200,7 +200,7 @@ impl State {
             return Ok(());
         }
         let is_recent = cited.is_some_and(|first| time < first.time.saturating_add(RECENT_S));
-        // Release 0.5.0 took a recent purge for old if it had not read the slot, and began a day with
+        // An authority takes a recent purge for old if it hits a senior, and may begin a day with
         // it. Until the moderator rests for a day, one of the auditor's may then span two of those.
         let may_begin = is_recent && !self.meters.is_running(Meter::OldPurges(author), time);
         let is_unknown = counter == Counter::Auditor

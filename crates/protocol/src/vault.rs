@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::tagged;
 use crate::ending::extended;
-use crate::limits::{NOTE_BYTES_MAX, VAULT_NOTES_MAX};
+use crate::limits::{NOTE_BYTES_MAX, VAULT_HOMES_MAX, VAULT_NOTES_MAX};
 use crate::markers::SEALED_BYTES;
 use crate::{
     ByUser, Certificate, GroupId, Hash, Hint, KeyChange, KeyHead, Problem, PublicKey, Residence,
@@ -89,6 +89,9 @@ pub struct Vault {
     pub gap: Option<Gap>,
     /// The one with the highest serial. A vault that has one outlasts its account, with no list.
     pub residence: Option<Residence>,
+    /// Groups whose authorities have told the home of a join. They are kept beside the vault, and come with
+    /// a [`Recall`]. A [`Relisting`] names those that the home may forget.
+    pub joined: Vec<GroupId>,
 }
 
 /// A [`Vault`] as it is encoded. The bytes of format 4 mean [`Gap::Unlisted`], since its release marked
@@ -100,8 +103,7 @@ struct Packed {
     #[serde(deserialize_with = "bounded::list::<VAULT_NOTES_MAX, _, _>")]
     notes: Vec<Sealed>,
     #[serde(deserialize_with = "bounded::list::<VAULT_NOTES_MAX, _, _>")]
-    /// Releases up to 0.6.0 had the home submit the certificate to these.
-    groups: Vec<GroupId>,
+    joined: Vec<GroupId>,
     end: End,
 }
 
@@ -118,23 +120,23 @@ enum End {
 extended!(Vault);
 
 impl Vault {
-    fn unpacked(Packed { user, certificate, notes, end, .. }: Packed) -> Self {
+    fn unpacked(Packed { user, certificate, notes, joined, end }: Packed) -> Self {
         let (markers, gap, residence) = match end {
             End::Absent => (None, Some(Gap::Unlisted), None),
             End::Present(markers) => (Some(markers), Some(Gap::Unlisted), None),
             End::Extended(markers, gap, _) => (markers, gap, None),
             End::Resident(markers, gap, residence) => (markers, gap, Some(residence)),
         };
-        Self { user, certificate, notes, markers, gap, residence }
+        Self { user, certificate, notes, markers, gap, residence, joined }
     }
 
     fn packed(&self) -> Packed {
-        let Self { user, certificate, notes, markers, gap, residence } = self.clone();
+        let Self { user, certificate, notes, markers, gap, residence, joined } = self.clone();
         let end = match residence {
             Some(residence) => End::Resident(markers, gap, residence),
             None => End::Extended(markers, gap, None),
         };
-        Packed { user, certificate, notes, groups: Vec::new(), end }
+        Packed { user, certificate, notes, joined, end }
     }
 
     /// The head of the user's key log.
@@ -157,9 +159,16 @@ impl Vault {
         })
     }
 
-    /// What is kept once the account is closed: the head, and the first key if that needs a home.
+    /// A vault with nothing but `head`.
+    pub fn of_head(user: PublicKey, KeyHead { certificate, residence }: KeyHead) -> Self {
+        let (notes, joined) = (Vec::new(), Vec::new());
+        Self { user, certificate, notes, markers: None, gap: None, residence, joined }
+    }
+
+    /// What is kept once the account is closed: the head, and the first key if that needs a home. A stolen
+    /// key still names this home, so that is kept if it ends a key or leads to another home.
     pub fn closed(&self) -> Option<Self> {
-        self.residence.as_ref()?;
+        self.residence.as_ref().filter(|it| it.home.is_some() || self.certificate.number > 0)?;
         let notes = self.notes.iter().filter(|it| it.number.is_none()).take(1).cloned().collect();
         Some(Self { notes, markers: None, gap: self.gap.max(Some(Gap::Unlisted)), ..self.clone() })
     }
@@ -195,6 +204,7 @@ impl Vault {
             notes: union(&self.notes, &added.notes, is_later)?,
             gap: self.gap.max(added.gap),
             residence,
+            joined: Vec::new(),
         })
     }
 
@@ -227,6 +237,9 @@ fn union<T: Ord + Clone>(old: &[T], new: &[T], makes_room: bool) -> Result<Vec<T
 pub struct Deposit {
     pub home: PublicKey,
     pub vault: Box<Vault>,
+    /// Former homes that lack the vault's residence. The home calls each until it has that.
+    #[serde(deserialize_with = "bounded::list::<VAULT_HOMES_MAX, _, _>")]
+    pub untold: Vec<Hint>,
 }
 
 impl ByUser for Deposit {

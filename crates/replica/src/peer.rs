@@ -108,6 +108,14 @@ pub enum PeerRequest {
     KeyChanges(KeyCursor),
     /// By the same: what is the head of this user's key log?
     KeyHead(PublicKey),
+    /// By the same: your users have entered these groups, by these entries.
+    Joined(Vec<(GroupId, guildhall_protocol::Entry)>),
+    /// By a user's home, to a former one: this is their head. What is yours?
+    Moved(PublicKey, Box<guildhall_protocol::KeyHead>),
+    /// By a server, to its named witness: keep these replacements.
+    KeepKeys(Vec<(PublicKey, guildhall_protocol::Certificate)>),
+    /// By the same: which have I left with you, from this user on?
+    KeptKeys(PublicKey),
     /// By a handoff's source, before it releases a group with many streams: some seals' signatures.
     Deposit { tenure: TenureId, attempt: u64, number: u32, deposit: guildhall_protocol::Parcel },
     /// By the target of this order, to a home: what is the newest group-wide head that you have relayed?
@@ -275,6 +283,7 @@ pub enum PeerFrame {
         changes: Vec<guildhall_protocol::KeyChange>,
     },
     KeyHead(Box<guildhall_protocol::KeyHead>),
+    Certificates(Vec<(PublicKey, guildhall_protocol::Certificate)>),
     /// A standby has more than any copy that lacks one of these commits.
     MoreUnless(Vec<Head>),
     Runs(Vec<Signed<guildhall_protocol::Tick>>),

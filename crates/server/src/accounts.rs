@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use guildhall_machine::{Command, Outcome, Place, ServerOrder, token_digest};
+use guildhall_machine::{Command, Due, KeyRow, KeyStep, Outcome, Place, ServerOrder, token_digest};
+use guildhall_protocol::limits::{VAULT_HOMES_MAX, VAULT_NOTES_MAX};
 use guildhall_protocol::{
-    Claim, Deposit, Frame, Gap, GroupId, Problem, PublicKey, Recall, Registration, Relisting,
+    Claim, Deposit, Frame, Gap, GroupId, Hint, Problem, PublicKey, Recall, Registration, Relisting,
     Signed, Unregistration, Vault,
 };
 use guildhall_replica::{Answer, COMMAND_BYTES, Floor, Load, bad_request};
@@ -37,13 +38,11 @@ impl Server {
             log.confirmed_view().await?.check_user(user)?;
         }
         let book = async {
-            match token {
-                Some(token) if log.view().is_live_token(token, log.log.latest_time()) => {}
+            match token.map(|it| log.view().token_due(it, &log.time())) {
+                Some(Due::No) => {}
                 // Nobody can say whether it has expired, so it is neither admitted nor refused.
-                Some(token) if log.view().is_live_token(token, log.log.now()) => {
-                    return Err(Problem::Unavailable);
-                }
-                Some(_) => return Err(Problem::BadToken),
+                Some(Due::Perhaps) => return Err(Problem::Unavailable),
+                Some(Due::Yes) => return Err(Problem::BadToken),
                 None if self.replica.policy().registrations.admits(&user) => {}
                 None => return Err(Problem::NotAllowed),
             }
@@ -71,7 +70,8 @@ impl Server {
     /// Adds to a user's vault. If that moves their key log on, it returns once their authorities have it.
     pub(crate) async fn deposit(&self, deposit: Signed<Deposit>) -> Answer<Frame> {
         let ticket = self.replica.admission.admit(vec![Load::Errands])?;
-        let (mut claims, Deposit { home, vault: added }) = (deposit.claims(), deposit.value);
+        let (mut claims, Deposit { home, vault: added, untold }) =
+            (deposit.claims(), deposit.value);
         let (user, recovery) = (added.user, added.certificate.recovery);
         claims.extend(added.residence.iter().map(|it| it.claim(user, recovery)));
         self.check_signed(home, claims).await?;
@@ -81,12 +81,30 @@ impl Server {
         let head = || self.replica.shards[0].view().vaults.rows().get(&user)?.change_at(home);
         let (before, is_resident) = (head(), added.residence.is_some());
         let room = self.add_to_vault(home, added).await?;
+        if is_resident {
+            self.note_untold(user, untold).await?;
+        }
         drop(ticket);
         // A repeat waits too, since the first try may have been cut off.
         if is_resident || head() != before {
             self.authority.spread_keys().await;
         }
         Ok(room.map(|()| Frame::Done)?)
+    }
+
+    /// Has this home tell those former homes of the user's move.
+    async fn note_untold(&self, user: PublicKey, mut homes: Vec<Hint>) -> Answer<()> {
+        let view = self.replica.shards[0].view();
+        let held = Vec::from_iter(view.untold_homes(user).take_while(|it| it.0 == user));
+        homes.retain(|hint| hint.within_limits() && held.iter().all(|it| it.1 != hint));
+        if homes.is_empty() {
+            return Ok(());
+        }
+        if held.len() + homes.len() > VAULT_HOMES_MAX {
+            return Err(bad_request("over 16 former homes have not been told of a move"));
+        }
+        let steps = homes.into_iter().map(|hint| KeyStep::Add(KeyRow::Untold(user, hint), None));
+        self.authority.commit_keys(Command::KeyRows(steps.collect())).await
     }
 
     /// With no room, or for a blocked user, a vault still takes a later head. The inner result says so.
@@ -125,7 +143,7 @@ impl Server {
             }
         }
         drop(view);
-        self.change_vault(Command::Deposit(added)).await.map(|()| room)
+        self.authority.commit_keys(Command::Deposit(added)).await.map(|()| room)
     }
 
     /// Replaces the lists in a user's vault.
@@ -140,8 +158,13 @@ impl Server {
         }
         let place = Place { after: view.orders.count, id: None };
         drop(view);
-        let order = ServerOrder::Relist { vault, over };
-        self.change_vault(Command::Placed { place, order }).await.map(|()| Frame::Done)
+        let listed = vault.joined.iter().map(|it| KeyStep::Remove(KeyRow::Joined(vault.user, *it)));
+        let (listed, order) = (Vec::from_iter(listed), ServerOrder::Relist { vault, over });
+        self.authority.commit_keys(Command::Placed { place, order }).await?;
+        if !listed.is_empty() {
+            self.authority.commit_keys(Command::KeyRows(listed)).await?;
+        }
+        Ok(Frame::Done)
     }
 
     fn check_room(&self, user: PublicKey) -> Result<(), Problem> {
@@ -149,24 +172,16 @@ impl Server {
         self.replica.memory.check_vault()
     }
 
-    async fn change_vault(&self, command: Command) -> Answer<()> {
-        let bytes = COMMAND_BYTES + command.encode().len();
-        let _booking = self.replica.space.book(Floor::Additions, bytes).await?;
-        match self.replica.shards[0].propose(&command).await? {
-            Outcome::Done => Ok(()),
-            // Another request came between. The next try is told what of it.
-            _ => Err(Problem::Unavailable.into()),
-        }
-    }
-
     /// The vault that is kept for a recovery key.
     pub(crate) async fn recall(&self, recall: Signed<Recall>) -> Answer<Frame> {
         let Recall { home, recovery } = recall.value;
+        self.authority.await_moves().await?;
         let _ticket = self.replica.admission.admit(vec![Load::Errands])?;
         self.check_signed(home, vec![recall.claim(recovery)]).await?;
         let view = self.replica.shards[0].confirmed_view().await?;
         let vault = view.vaults.by_recovery(&recovery).ok_or(Problem::NotRegistered)?;
-        Ok(Frame::Vault(Box::new((**vault).clone())))
+        let joined = view.joined_by(vault.user).take(VAULT_NOTES_MAX).collect();
+        Ok(Frame::Vault(Box::new(Vault { joined, ..Vault::clone(vault) })))
     }
 
     /// Closes an account. It only frees room, so a full server does it too.

@@ -66,8 +66,10 @@ pub enum Load {
     GroupRequests(GroupId),
     /// Those of one user's writes that their home is passing on.
     CarriedWrites(PublicKey),
-    /// Those of one group's writes that have been checked, and wait for its log.
+    /// Those of one group's writes that have been checked, and wait for its log, but for its circles'.
     GroupWrites(GroupId),
+    /// Those of its circles. They have room of their own, so that a refusal elsewhere shows nothing of them.
+    CircleWrites(GroupId),
     /// Pages whose signature is not checked yet, or that wait for a history thread.
     History,
     /// The same, of all homes. One that is refused comes again, so there is room for a crowd's,
@@ -152,7 +154,7 @@ impl Load {
             Self::CarriedWrites(_) => {
                 ("write_bytes_per_user", (32 << 20) / REQUEST_PART_BYTES, 1000)
             }
-            Self::GroupWrites(_) => {
+            Self::GroupWrites(_) | Self::CircleWrites(_) => {
                 ("write_bytes_per_group", (64 << 20) / REQUEST_PART_BYTES, 1000)
             }
             Self::History => ("history_queue", 1024, 100),

@@ -305,13 +305,17 @@ impl Run {
         }
     }
 
-    /// Whatever comes of it, the text need no longer be there.
+    /// Unless that is surely refused, the text need no longer be there.
     async fn retract(&self, handle: &Group, text: String) {
         let Some(position) = self.receipted.lock().remove(&text) else { return };
         let stage = &self.cast.stage;
-        if stage.vet(handle, handle.retract(handle.id().stream(), position).await).is_ok() {
-            stage.record.count("retracted");
-            self.retracted.lock().push(text);
+        match stage.vet(handle, handle.retract(handle.id().stream(), position).await) {
+            Ok(_) => {
+                stage.record.count("retracted");
+                self.retracted.lock().push(text);
+            }
+            Err(Error::Refused(_)) => _ = self.receipted.lock().entry(text).or_insert(position),
+            Err(_) => {}
         }
     }
 

@@ -7,10 +7,11 @@ import type { Note } from "../wire/keys.js";
 import type { Hint } from "../wire/records.js";
 import type { Hash } from "../wire/state.js";
 import type { User } from "./directory.js";
-import { Refused } from "./errors.js";
+import { Refused, Unreachable } from "./errors.js";
 import type { Group } from "./group.js";
+import type { Link } from "./link.js";
 import { each, numberByClock, poll } from "./poll.js";
-import { type Home, namedHint, type Survey, survey } from "./survey.js";
+import { type Home, namedHint, recall, type Survey, survey } from "./survey.js";
 import {
   appendAt,
   condensed,
@@ -100,7 +101,13 @@ async function lodgeKey(user: User, found: Survey, groups: readonly Group[]) {
       (error: unknown) => void refusals.push(error),
     );
   const residence = residenceAfter(user, found, namedHint(user));
-  const append = ({ link, held }: Home) => held && isTaken(appendAt(user, link, { residence }));
+  const appendOrFind = (link: Link) =>
+    appendAt(user, link, { residence }).catch(async (error: unknown) => {
+      // A home holds its answer for silent authorities, and any answer can be lost.
+      const now = error instanceof Unreachable && user.key.phrase && (await recall(user, user.key.phrase, link));
+      if (!now || now.keyring.keys.number !== user.key.keys.number) throw error;
+    });
+  const append = ({ link, held }: Home) => held && isTaken(appendOrFind(link));
   const own = found.at(user.home?.server);
   // An authority goes by a former home's word only once the present one has it.
   const isAtOwn = own && (await append(own));

@@ -115,7 +115,7 @@ function eachOnce(asked: readonly Home[]): Home[] {
   return [...homes.values()];
 }
 
-async function recall({ timeLimitMs }: User, phrase: Phrase, home: Link): Promise<Held> {
+export async function recall({ timeLimitMs }: User, phrase: Phrase, home: Link): Promise<Held> {
   if (home.addresses.length === 0) throw new KeyError("PartialList");
   const key = phrase.recovery();
   const value = key.signed(hash.recall, { home: home.server, recovery: key.public });

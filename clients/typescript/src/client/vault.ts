@@ -21,6 +21,8 @@ interface Addition {
   readonly notes?: readonly Note[];
   readonly residence?: Residence;
   readonly gap?: Gap | null;
+  /** Former homes that the home is to tell of the residence. */
+  readonly untold?: readonly Hint[];
 }
 
 export function isKeyError(error: unknown, failure: KeyError["failure"]): boolean {
@@ -54,31 +56,37 @@ export async function deposit(user: User, added: readonly Note[]): Promise<void>
   });
 }
 
-export async function depositAt(user: User, home: Link, { notes = [], residence, gap }: Addition): Promise<void> {
+export async function depositAt(user: User, home: Link, addition: Addition): Promise<void> {
+  const { notes = [], residence = null, gap, untold = [] } = addition;
   const said = user.mayLackGroups && !residence ? "Unfollowed" : user.isFirstHome ? null : "Unknown";
   const fits = await change(user, home, { notes, gap: gap ?? (said && { kind: said }) }, (vault) => ({
     kind: "Deposit",
-    value: user.key.signed(hash.deposit, { home: home.server, vault: { ...vault, residence: residence ?? null } }),
+    value: user.key.signed(hash.deposit, { home: home.server, vault: { ...vault, residence }, untold }),
   }));
   if (!fits) throw new KeyError("PartialList");
 }
 
 /** Has `home` keep as many of the notes as fit, in place of all that is in `old`. */
 export async function relist(user: User, phrase: Phrase, home: Link, old: Vault, list: Addition): Promise<void> {
-  await change(user, home, list, (vault) => ({
-    kind: "Relist",
-    value: phrase.recovery().signed(hash.relisting, { home: home.server, over: hash.vaultList(old), vault }),
-  }));
+  await change(user, home, list, (listed, fits) => {
+    const [over, vault] = [hash.vaultList(old), { ...listed, joined: fits ? old.joined : [] }];
+    return { kind: "Relist", value: phrase.recovery().signed(hash.relisting, { home: home.server, over, vault }) };
+  });
 }
 
 /** Sends as many of the notes as fit, and returns whether that was all. */
-async function change(user: User, home: Link, list: Addition, request: (vault: Vault) => Request): Promise<boolean> {
+async function change(
+  user: User,
+  home: Link,
+  list: Addition,
+  request: (vault: Vault, fits: boolean) => Request,
+): Promise<boolean> {
   const whole = user.key.vault(list.notes ?? []);
   if (!whole) return true;
   const fits = whole.notes.length <= LIMITS.vaultNotes;
   const gap: Gap | null = fits || list.gap?.kind === "Unfollowed" ? (list.gap ?? null) : { kind: "Unlisted" };
   const vault = { ...whole, notes: whole.notes.slice(0, LIMITS.vaultNotes), gap };
-  await soleCall(home, request(vault), "Done", user.timeLimitMs).catch((error: unknown) => {
+  await soleCall(home, request(vault, fits), "Done", user.timeLimitMs).catch((error: unknown) => {
     throw isDeclined(error, "NotAllowed") ? new KeyError("Outdated") : error;
   });
   return fits;
@@ -91,10 +99,15 @@ export async function moveIn(user: User): Promise<ReadonlyMap<Key, unknown>> {
   const found = await survey(user, key.phrase);
   if ((found.latest?.keys.number ?? 0) > key.keys.number) throw new KeyError("Outdated");
   const residence = residenceAfter(user, found, namedHint(user));
-  const handOn = async ({ notes, gap }: Survey) => {
+  const handOn = async ({ notes, gap }: Survey, untold: readonly Hint[]) => {
     const groups = condensed(notes.filter(({ kind }) => kind === "Group"));
     if (home)
-      await appendAt(user, home, { notes: groups, residence, gap: user.mayLackGroups ? { kind: "Unfollowed" } : gap });
+      await appendAt(user, home, {
+        notes: groups,
+        residence,
+        untold,
+        gap: user.mayLackGroups ? { kind: "Unfollowed" } : gap,
+      });
   };
   const tell = async ({ link, held, error }: Home) => {
     try {
@@ -105,10 +118,11 @@ export async function moveIn(user: User): Promise<ReadonlyMap<Key, unknown>> {
       if (!isDeclined(cause, "NotRegistered")) untold.set(link.server, cause);
     }
   };
-  await handOn(found);
+  await handOn(found, []);
   await Promise.all(found.homes.slice(home ? 1 : 0).map(tell));
   // Another device may have listed a group meanwhile.
-  if (untold.size === 0) await handOn(await survey(user, key.phrase));
+  const hints = found.homes.filter(({ link }) => untold.has(link.server)).map(({ hint }) => hint);
+  await handOn(untold.size === 0 ? await survey(user, key.phrase) : found, hints);
   return untold;
 }
 

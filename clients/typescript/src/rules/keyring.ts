@@ -258,6 +258,7 @@ export class Keyring {
       markers: null,
       gap: null,
       residence: null,
+      joined: [],
     };
   }
 
@@ -277,9 +278,10 @@ export class Keyring {
 
   /** The notes of `vault` that one of the user's signing keys has sealed. It takes the phrase. */
   open(vault: Vault): Note[] {
-    return vault.notes.flatMap((sealed) => {
+    const notes = vault.notes.flatMap((sealed) => {
       const key = sealed.number === 0 ? this.first : sealed.number && this.phrase?.signing(sealed.number);
       return key ? opened(sealed, key) : [];
     });
+    return [...notes, ...vault.joined.map((id): Note => ({ kind: "Group", id, hints: [] }))];
   }
 }

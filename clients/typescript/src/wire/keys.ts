@@ -56,7 +56,8 @@ export const Vault = reshaped(
     user: Key,
     certificate: Certificate,
     notes: list(Sealed),
-    unused: list(Hash),
+    /** Groups whose authorities have told the home of a join. A relisting names those that it may forget. */
+    joined: list(Hash),
     end: variants({
       Absent: {},
       Present: { markers: SealedMarkers },
@@ -64,10 +65,11 @@ export const Vault = reshaped(
       Resident: { markers, gap, residence: Residence },
     }),
   }),
-  ({ user, certificate, notes, end }) => ({
+  ({ user, certificate, notes, joined, end }) => ({
     user,
     certificate,
     notes,
+    joined,
     markers: "markers" in end ? end.markers : null,
     // Format 4 had no gap, and its release marked no vault that was restored, full or left for another home.
     gap: "gap" in end ? end.gap : ({ kind: "Unlisted" } as Gap),
@@ -75,7 +77,6 @@ export const Vault = reshaped(
   }),
   ({ markers, gap, residence, ...rest }) => ({
     ...rest,
-    unused: [],
     end: residence
       ? { kind: "Resident" as const, markers, gap, residence }
       : { kind: "Extended" as const, markers, gap, unused: null },
@@ -83,7 +84,8 @@ export const Vault = reshaped(
 );
 export type Vault = Infer<typeof Vault>;
 
-export const Deposit = struct({ home: Key, vault: Vault });
+/** The home tells the `untold` former ones of the vault's residence. */
+export const Deposit = struct({ home: Key, vault: Vault, untold: list(Hint) });
 export const Relisting = struct({ home: Key, over: Hash, vault: Vault });
 /** What a `Relisting` replaces. */
 export const VaultList = struct({ notes: list(Sealed), gap: option(Gap) });

@@ -63,6 +63,14 @@ impl KeyLogs {
         from.take_while(|(hint, _)| hint.server == home).map(|(_, it)| it.clone()).collect()
     }
 
+    /// Addresses at which `home` is being heard.
+    pub fn working_hint(&self, home: PublicKey) -> Option<Hint> {
+        let followed = self.followed.read();
+        let from = followed.range(Hint { server: home, addresses: Vec::new() }..);
+        let mut own = from.take_while(|(hint, _)| hint.server == home);
+        own.find(|(_, it)| it.list.lock().is_current).map(|(hint, _)| hint.clone())
+    }
+
     pub fn standing(&self, home: PublicKey, user: &PublicKey) -> Standing {
         let (user, mut standing) = (path_start(user), Standing::default());
         for followed in self.lists_of(home) {

@@ -5,12 +5,20 @@
 //! a request is checked in memory, and only a user who is listed with news costs a call ([`heads`]).
 //! What is news to a group is committed before that user's next request, or else soon ([`upkeep`]).
 //!
-//! A home that cannot be heard holds nobody up, or a dead one would lock its users out.
+//! A home that cannot be heard holds nobody up, or a dead one would lock its users out. So the home learns
+//! which groups a user must call themselves ([`joins`]). Heads also go to a former home ([`moves`]), and
+//! certificates to the server's witness ([`witnessed`]).
 
 mod admission;
 mod following;
 mod heads;
+mod joins;
+mod moves;
 mod published;
 mod upkeep;
+mod witnessed;
 
+pub(crate) use self::joins::is_for_home;
+pub(crate) use self::moves::tell_former_homes;
 pub(crate) use self::upkeep::keep_up;
+pub(crate) use self::witnessed::keep_leaving;

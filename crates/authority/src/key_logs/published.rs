@@ -24,7 +24,7 @@ pub(super) struct Page {
 
 impl Authority {
     /// Brings the list up to what the first log has committed.
-    async fn publish_keys(&self) -> Answer<()> {
+    pub(super) async fn publish_keys(&self) -> Answer<()> {
         let (replica, logs) = (&self.replica, &self.key_logs);
         replica.shards[0].log.confirm().await?;
         let mut published = logs.published.lock();
@@ -80,13 +80,17 @@ impl Authority {
         Ok(vault.map_or(PeerFrame::No, |it| PeerFrame::KeyHead(it.head().into())))
     }
 
-    /// Returns once every authority that follows this server has acted on its present list, or has
-    /// had its time.
+    /// Returns once every authority that follows this server has acted on its present list, and the
+    /// witness has it, or they have had their time.
     pub async fn spread_keys(self: &Arc<Self>) {
         let (replica, request) = (&self.replica, ReplicaRequest::SpreadKeys);
         let ask = |peer| ask_replica(&replica.host, &replica.config, peer, &request);
         let fellows = timeout(SPREAD_LIMIT, join_all(replica.config.peers().map(ask)));
-        _ = futures::join!(fellows, self.await_key_readers());
+        _ = futures::join!(
+            fellows,
+            self.await_key_readers(),
+            timeout(SPREAD_LIMIT, self.leave_keys())
+        );
     }
 
     /// The same for those that follow this replica.

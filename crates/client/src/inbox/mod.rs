@@ -161,7 +161,11 @@ impl Shared {
             return Ok(true);
         };
         (vault.notes, vault.markers) = (Vec::new(), Some(sealed));
-        let deposit = client.key().sign(Deposit { home: link.server(), vault: vault.into() });
+        let deposit = client.key().sign(Deposit {
+            home: link.server(),
+            vault: vault.into(),
+            untold: Vec::new(),
+        });
         let Frame::Markers(held) = client.call(link, &Request::Deposit(deposit)).await? else {
             return Err(Error::Lied { server: link.server(), lie: Lie::Shape });
         };

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use guildhall_protocol::{
-    Gap, KeyError, Keyring, Note, Phrase, Problem, PublicKey, Request, Unregistration,
+    Gap, Hint, KeyError, Keyring, Note, Phrase, Problem, PublicKey, Request, Unregistration,
 };
 
 use super::vaults::{Addition, Survey, condensed};
@@ -106,7 +106,8 @@ impl Client {
 
     /// Makes the client's home, or its having none, the user's. It takes the phrase. The
     /// [former homes](Options::former_homes) hand their lists on, and keep the way here, so each group
-    /// that names one of them changes to this by itself. It returns those that were not told.
+    /// that names one of them changes to this by itself. It returns those that were not told. The
+    /// client's home goes on calling them.
     pub async fn tell_former_homes(&self) -> Vec<(PublicKey, Error)> {
         if self.keyring().recovery().is_none() || self.former_homes().next().is_none() {
             return Vec::new();
@@ -123,15 +124,16 @@ impl Client {
             return Err(KeyError::Outdated.into());
         }
         let residence = self.residence(&survey, own)?;
-        let hand_on = async |survey: &Survey| {
+        let hand_on = async |survey: &Survey, untold: Vec<Hint>| {
             let Some(own) = own else { return Ok(()) };
             let groups = survey.notes().into_iter().filter(|it| matches!(it, Note::Group { .. }));
             let gap = survey.gaps().max();
             let gap = gap.max(self.options().may_lack_groups.then_some(Gap::Unfollowed));
-            let addition = Addition { notes: condensed(groups), gap, ..residence.clone().into() };
+            let addition =
+                Addition { notes: condensed(groups), gap, untold, ..residence.clone().into() };
             self.append_at(own, addition).await
         };
-        hand_on(&survey).await?;
+        hand_on(&survey, Vec::new()).await?;
         let tell = async |former: &super::vaults::Home| {
             let told = match &former.held {
                 Ok(_) | Err(Error::Keys(KeyError::NoAccount)) => {
@@ -141,21 +143,20 @@ impl Client {
             };
             // One that has no account has nothing that an authority could go by.
             Some((
-                former.hint.server,
+                former.hint.clone(),
                 told.err().filter(|it| !matches!(it, Error::NotRegistered { .. }))?,
             ))
         };
         let formers = survey.homes.iter().skip(own.iter().len());
         let untold = Vec::from_iter(join_all(formers.map(tell)).await.into_iter().flatten());
         // Another device may have listed a group meanwhile.
-        if untold.is_empty() {
-            hand_on(&self.survey(phrase).await).await?;
-        }
-        Ok(untold)
+        let survey = if untold.is_empty() { self.survey(phrase).await } else { survey };
+        hand_on(&survey, untold.iter().map(|it| it.0.clone()).collect()).await?;
+        Ok(untold.into_iter().map(|(hint, error)| (hint.server, error)).collect())
     }
 
     /// Closes the user's account at their home, which frees `handle` and drops their list of groups. With
-    /// a vault it takes the phrase, and the home keeps their word that they have left.
+    /// a vault it takes the phrase, and the home keeps their key if it has been replaced, or the way to their next home.
     pub async fn unregister(&self, handle: &str) -> Result<(), Error> {
         let (user, keyring) = (self.user(), self.keyring());
         if let Some((home, phrase)) = self.options().home.as_ref().zip(keyring.phrase()) {

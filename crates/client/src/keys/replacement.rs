@@ -27,6 +27,7 @@ impl Client {
     /// device may have changed, and then have it [announce](Self::announce_keys) that. Its groups take over
     /// the stores and outboxes.
     /// It fails unless a home or a group takes the key, since another device would later choose the same one.
+    /// After an error that [may pass](Error::is_passing), one may have taken it unheard: repeat the call.
     pub async fn replacement(&self, groups: &[Group]) -> Result<Recovered, Error> {
         self.next_client(groups, false).await
     }
@@ -94,7 +95,11 @@ impl Client {
     ) -> Result<Option<Error>, Option<Error>> {
         let own = self.options().home.as_ref();
         let residence = self.residence(survey, own)?;
-        let append = async |home| self.append_at(home, residence.clone().into()).await;
+        let append = async |home| match self.append_at(home, residence.clone().into()).await {
+            // A home holds its answer for silent authorities, and any answer can be lost.
+            Err(error) if error.is_passing() && self.has_key_at(home).await => Ok(()),
+            answer => answer,
+        };
         let (first, others): (Vec<_>, Vec<_>) =
             survey.held().map(|it| it.0).partition(|it| Some(it.server) == self.profile().home);
         // An authority goes by a former home's word only once the present one has it.
@@ -111,6 +116,11 @@ impl Client {
             true => Ok(unreached),
             false => Err(answers.into_iter().find_map(Result::err)),
         }
+    }
+
+    async fn has_key_at(&self, home: &Hint) -> bool {
+        let Some(phrase) = self.keyring().phrase() else { return false };
+        self.recall(phrase, home).await.is_ok_and(|it| it.keyring.keys() == self.keyring().keys())
     }
 
     /// Why the user may have a group that is not listed, and follows none of the homes that were read.

@@ -1,5 +1,6 @@
 //! The user's vault, which has the head of their key log and the list of their groups. A former home
-//! keeps the way to the next. One that could not be told is noted in the next one's vault instead.
+//! keeps the way to the next. One that could not be told is noted in the next one's vault instead, and
+//! that home goes on calling it.
 
 use futures::future::join_all;
 use guildhall_protocol::limits::{NOTE_BYTES_MAX, VAULT_HOMES_MAX, VAULT_NOTES_MAX};
@@ -118,7 +119,7 @@ impl Client {
         }
     }
 
-    async fn recall(&self, phrase: &Phrase, hint: &Hint) -> Result<Held, Error> {
+    pub(super) async fn recall(&self, phrase: &Phrase, hint: &Hint) -> Result<Held, Error> {
         hint.addresses.first().ok_or(KeyError::PartialList)?;
         let (key, home) = (phrase.recovery(), hint.server);
         let request = Request::Recall(key.sign(Recall { home, recovery: key.public() }));
@@ -157,13 +158,13 @@ impl Client {
     }
 
     pub(super) async fn deposit_at(&self, home: &Hint, addition: Addition) -> Result<(), Error> {
-        let Addition { notes, residence, gap } = addition;
+        let Addition { notes, residence, gap, untold } = addition;
         let unfollowed = self.options().may_lack_groups && residence.is_none();
         let gap = gap.or(unfollowed.then_some(Gap::Unfollowed));
         let gap = gap.or((!self.options().is_first_home).then_some(Gap::Unknown));
         let Some((vault, fits)) = self.vault_of(notes, gap) else { return Ok(()) };
         let vault = Box::new(Vault { residence, ..vault });
-        let deposit = self.key().sign(Deposit { home: home.server, vault });
+        let deposit = self.key().sign(Deposit { home: home.server, vault, untold });
         self.change_vault(home, &Request::Deposit(deposit)).await?;
         fits.then_some(()).ok_or(KeyError::PartialList.into())
     }
@@ -176,7 +177,8 @@ impl Client {
         notes: Vec<Note>,
         gap: Option<Gap>,
     ) -> Result<(), Error> {
-        let Some((vault, _)) = self.vault_of(notes, gap) else { return Ok(()) };
+        let Some((mut vault, fits)) = self.vault_of(notes, gap) else { return Ok(()) };
+        vault.joined.extend(old.joined.iter().filter(|_| fits));
         let relisting =
             Relisting { home: home.server, over: old.list_digest(), vault: vault.into() };
         self.change_vault(home, &Request::Relist(phrase.recovery().sign(relisting))).await
@@ -205,6 +207,8 @@ pub(super) struct Addition {
     pub notes: Vec<Note>,
     pub residence: Option<Residence>,
     pub gap: Option<Gap>,
+    /// Former homes that the home is to tell of the residence.
+    pub untold: Vec<Hint>,
 }
 
 impl From<Residence> for Addition {

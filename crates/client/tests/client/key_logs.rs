@@ -89,11 +89,9 @@ impl Federation {
     }
 }
 
+/// It announces nothing, so each group has to pull the key.
 async fn replace(laptop: &Client) -> Client {
-    let next = laptop.replacement(&[]).await.unwrap();
-    assert_eq!(next.groups.len(), 0);
-    assert_eq!(next.client.announce_keys(&[]).await, <_>::default());
-    next.client
+    laptop.replacement(&[]).await.unwrap().client
 }
 
 #[test]
@@ -298,17 +296,135 @@ fn a_silent_home_holds_its_user_up_once_and_not_for_long() {
     });
 }
 
+impl Federation {
+    fn cut_home_from(&self, server: &Hint) {
+        for address in &server.addresses {
+            self.home.addresses.iter().for_each(|home| self.world.cut(address, home));
+        }
+    }
+}
+
+/// Whether the replacement is said to have worked, while `stolen` still reads.
+async fn is_misled(laptop: &Client, stolen: &Group) -> bool {
+    let next = laptop.replacement(&[]).await.unwrap().client;
+    next.announce_keys(&[]).await == <_>::default() && stolen.snapshot().await.is_ok()
+}
+
 #[test]
-#[should_panic(expected = "K1564: the old key works")]
-fn a_replacement_fails_if_a_group_that_nobody_lists_cannot_hear_the_home() {
+fn a_replacement_reaches_a_group_that_nobody_lists_and_that_cannot_hear_the_home() {
     run(async {
         let world = Federation::new(Policy::Full).await;
         let (laptop, stolen) = (world.laptop().await, world.joined_by_phone().await);
-        for authority in &world.first.addresses {
-            world.home.addresses.iter().for_each(|home| world.world.cut(authority, home));
-        }
+        sleep(Duration::from_secs(1)).await;
+        world.cut_home_from(&world.first);
+        assert!(!is_misled(&laptop, &stolen).await, "K1564: the old key works");
+        assert!(is_replaced(stolen.snapshot().await.err()));
+    });
+}
+
+#[test]
+fn a_home_hears_of_a_join_that_it_was_down_for_and_a_silent_group_holds_up_success() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let laptop = world.laptop().await;
+        world.each_replica(&world.home, Node::kill);
+        let stolen = world.joined_by_phone().await;
+        sleep(HOUR).await;
+        start(&world.world, "home", world.home.addresses.len()).await;
+        sleep(Duration::from_secs(20)).await;
+        world.each_replica(&world.first, Node::pause);
         let next = laptop.replacement(&[]).await.unwrap().client;
-        let has_worked = next.announce_keys(&[]).await == <_>::default();
-        assert!(!has_worked || stolen.snapshot().await.is_err(), "K1564: the old key works");
+        let untold = next.announce_keys(&[]).await.groups;
+        assert_eq!(Vec::from_iter(untold.iter().map(|it| it.0)), [stolen.id()], "K1564");
+    });
+}
+
+/// A stated limit: neither the home nor the laptop has ever been sent a byte about this join.
+#[test]
+#[should_panic(expected = "K1564: the old key works")]
+fn a_replacement_knows_of_a_group_that_has_not_reached_the_home_since_the_join() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let laptop = world.laptop().await;
+        world.cut_home_from(&world.first);
+        let stolen = world.joined_by_phone().await;
+        assert!(!is_misled(&laptop, &stolen).await, "K1564: the old key works");
+    });
+}
+
+/// A stated limit, as for an earlier id.
+#[test]
+#[should_panic(expected = "K1565: a replaced key has joined")]
+fn a_key_that_was_stolen_with_no_home_joins_nothing_once_it_is_replaced() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let keys: Keyring = decode(&encode(&eve())).unwrap();
+        let thief = Client::new(keys, world.environment(), Options::default());
+        replace(&world.laptop().await).await;
+        let joined = thief.join(&world.far_link().await, &no_tail()).await;
+        assert!(joined.is_err(), "K1565: a replaced key has joined");
+    });
+}
+
+#[test]
+fn a_home_tells_a_former_one_of_a_move_that_it_was_down_for() {
+    for is_restarted in [true, false] {
+        run(async move {
+            let world = Federation::new(Policy::Full).await;
+            let laptop = world.laptop().await;
+            laptop.deposit("eve", &[]).await.unwrap();
+            world.each_replica(&world.home, if is_restarted { Node::kill } else { Node::pause });
+            let (home, former_homes) = (Some(world.third.clone()), vec![world.home.clone()]);
+            let options = Options { home, former_homes, ..Options::default() };
+            let phone = Client::new(eve(), world.environment(), options);
+            phone.register("eve").await.unwrap();
+            assert_eq!(phone.tell_former_homes().await.len(), 1);
+            let stolen = phone.join(&world.link, &no_tail()).await.unwrap().group().clone();
+            sleep(HOUR).await;
+            if is_restarted {
+                start(&world.world, "home", world.home.addresses.len()).await;
+            } else {
+                world.each_replica(&world.home, Node::resume);
+                sleep(Duration::from_secs(4)).await;
+            }
+            let next = replace(&laptop).await;
+            assert_eq!(next.options().home.as_ref(), Some(&world.third), "K1113");
+            assert!(is_replaced(stolen.snapshot().await.err()));
+        });
+    }
+}
+
+#[test]
+fn a_home_forgets_a_user_who_leaves_unless_it_has_to_end_a_key() {
+    for is_replaced_first in [false, true] {
+        run(async move {
+            let world = Federation::new(Policy::Full).await;
+            let mut laptop = world.laptop().await;
+            laptop.deposit("eve", &[]).await.unwrap();
+            if is_replaced_first {
+                laptop = replace(&laptop).await;
+            }
+            laptop.unregister("eve").await.unwrap();
+            // Only a home that has a vault tells a replacement that the user has left.
+            let next = laptop.replacement(&[]).await;
+            assert_eq!(next.is_ok(), is_replaced_first, "{:?}", next.err());
+        });
+    }
+}
+
+#[test]
+fn a_replacement_that_the_home_has_stored_and_not_confirmed_in_time_is_not_called_undone() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let (laptop, stolen) = (world.laptop().await, world.joined_by_phone().await);
+        sleep(Duration::from_secs(1)).await;
+        world.each_replica(&world.first, Node::pause);
+        let outage_limit = Duration::from_secs(2);
+        let hasty = laptop.with_options(Options { outage_limit, ..laptop.options().clone() });
+        let next = hasty.replacement(&[]).await.expect("K1941: the key was stored");
+        assert_eq!(next.client.keyring().keys().number, 1);
+        world.each_replica(&world.first, Node::resume);
+        assert_eq!(next.client.announce_keys(&next.groups).await.groups, []);
+        assert!(is_replaced(stolen.snapshot().await.err()));
     });
 }

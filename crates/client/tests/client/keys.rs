@@ -550,7 +550,11 @@ fn a_vault_that_follows_a_closed_one_is_not_taken_for_whole() {
             if is_begun_by_markers {
                 let markers = Some(SealedMarkers { version: 1, bytes: vec![0; 4016].into() });
                 let vault = Box::new(Vault { markers, ..eve().vault([]).unwrap() });
-                let deposit = eve().signing().sign(Deposit { home: world.home.server, vault });
+                let deposit = eve().signing().sign(Deposit {
+                    home: world.home.server,
+                    vault,
+                    untold: Vec::new(),
+                });
                 let Environment { net, random, .. } = world.environment();
                 let (link, request) =
                     (Link::new(&world.home, net, random), Request::Deposit(deposit));

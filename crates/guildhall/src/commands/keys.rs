@@ -238,8 +238,12 @@ async fn replace(account: &mut Account, all_listed: bool) -> Outcome<String> {
         false => client.replacement(&saved).await,
     };
     let Recovered { client, mut groups, handle, .. } = next.map_err(|error| {
+        let outcome = match error.is_passing() {
+            true => "no server has said that it took a new key, so repeat this",
+            false => "your key was not replaced",
+        };
         let failure = Failure::from(error);
-        Failure { cause: format!("your key was not replaced: {}", failure.cause), ..failure }
+        Failure { cause: format!("{outcome}: {}", failure.cause), ..failure }
     })?;
     account.store.update_reach(|reach| {
         reach.is_unfinished = true;

@@ -309,7 +309,6 @@ fn a_move_that_the_home_cannot_be_told_of_changes_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "K1113: the stolen phone still writes")]
 fn a_move_that_nobody_was_told_of_hides_no_group() {
     let mut bob = Bob::new();
     let (phone, next) = (bob.laptop.copied(&bob.world, "phone"), bob.world.server("den", 1));
@@ -358,22 +357,43 @@ fn a_group_that_was_forgotten_before_the_first_home_holds_up_success() {
     laptop.with(&phrase, "key replace", Kind::PartlyDone as i32);
 }
 
-#[test]
-#[should_panic(expected = "K1115: the old key is back")]
-fn a_loss_at_a_home_that_is_the_authority_brings_no_key_back() {
-    let world = World::new();
-    let mut ember = world.server("ember", 3);
+/// Whether a replaced key writes again, once the server that is its user's home and their group's is restored.
+fn is_back_after_a_restore(world: &World, mut ember: LocalServer) -> bool {
     let ((ada, link), bob, config) = (world.guild(&ember), world.user("bob"), config(&ember));
     bob.ok(&format!("register {} bob", ember.hint));
     bob.ok(&format!("join {link}"));
-    let (phrase, thief) = (bob.save_phrase(), bob.copied(&world, "thief"));
+    let (phrase, thief) = (bob.save_phrase(), bob.copied(world, "thief"));
     ada.ok(&format!("backup kept {config}"));
     bob.with(&phrase, "key replace", 0);
     destroy(&mut ember);
     ada.ok(&format!("restore kept {config} --replica 0"));
     start(&mut ember);
     ada.ok(&format!("server reopen {config} --anyway"));
-    assert!(thief.run("send Guild mine", b"").0 != 0, "K1115: the old key is back");
+    ada.ok("send Guild served");
+    thief.run("send Guild mine", b"").0 == 0
+}
+
+/// A stated limit.
+#[test]
+#[should_panic(expected = "K1115: the old key is back")]
+fn a_loss_at_a_home_that_is_the_authority_brings_no_key_back() {
+    let world = World::new();
+    assert!(
+        !is_back_after_a_restore(&world, world.server("ember", 3)),
+        "K1115: the old key is back"
+    );
+}
+
+#[test]
+fn a_restored_server_takes_its_replaced_keys_back_from_its_witness() {
+    let world = World::new();
+    let (witness, mut ember) = (world.server("hearth", 1), world.server("ember", 3));
+    stop_all(&mut ember, Signal::TERM);
+    let path = config(&ember).replace("--config ", "");
+    let text = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(&path, format!("witness = \"{}\"\n{text}", witness.hint)).unwrap();
+    start(&mut ember);
+    assert!(!is_back_after_a_restore(&world, ember), "K1115: the old key is back");
 }
 
 #[test]
@@ -562,6 +582,10 @@ fn a_device_that_has_cleared_its_home_hides_no_group() {
     phone.ok(&format!("join {} --as bob", bob.link));
     let errors = bob.laptop.with(&bob.phrase, "key replace", Kind::PartlyDone as i32);
     assert!(errors.contains("--all-listed"), "K1420: {errors}");
+    let group = bob.ada.json("group list")[0]["group"].as_str().unwrap().to_owned();
+    bob.laptop.ok(&format!("--direct group show {group} --server {}", bob.server.hint));
+    bob.laptop.with(&bob.phrase, "key replace --all-listed", 0);
+    assert!(is_shut_out(&phone), "K1420: the phone still reads");
 }
 
 #[test]

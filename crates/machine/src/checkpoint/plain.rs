@@ -10,6 +10,7 @@ use super::table::{self, fold, rows};
 use crate::diff;
 
 pub const BEATS: Space = *b"guildhall-beats-";
+pub const KEY_ROWS: Space = *b"guildhall-keyrow";
 pub const WAYPOINTS: Space = *b"guildhall-waypts";
 
 /// `old` is what the store holds, if that is to be built on.

@@ -83,6 +83,7 @@ pub fn save(
     deposits::save(saver.output(), last.map(|last| &last.deposits), &view.deposits);
     leases::save(saver.output(), last.map(|last| &last.leases), &view.leases);
     plain::save(saver.output(), plain::BEATS, last.map(|last| &last.beats), &view.beats);
+    plain::save(saver.output(), plain::KEY_ROWS, last.map(|last| &last.key_rows), &view.key_rows);
     let waypoints = last.map(|last| &last.waypoints.rows);
     plain::save(saver.output(), plain::WAYPOINTS, waypoints, &view.waypoints.rows);
     orders::save(saver.output(), last.map(|last| &last.orders), &view.orders);

@@ -84,6 +84,13 @@ impl Memory {
         held < self.least_bytes() / ACCOUNTS_DIVISOR / 8
     }
 
+    /// Whether a home or a witness may keep more [rows](guildhall_machine::KeyRow). They get as much as accounts,
+    /// and this one may use that over `divisor`.
+    pub fn has_room_for_key_rows(&self, divisor: u64) -> bool {
+        let held = self.logs[0].view().key_rows.len() as u64 * guildhall_machine::KEY_ROW_BYTES;
+        held < self.least_bytes() / ACCOUNTS_DIVISOR / divisor
+    }
+
     fn check_vaults(&self, divisor: u64) -> Result<(), Problem> {
         let held = self.logs[0].view().vaults.footprint();
         let has_room =

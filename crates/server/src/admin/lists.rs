@@ -192,10 +192,15 @@ impl Census {
     }
 
     pub fn tokens(&self, paging: Paging) -> Page<TokenRow> {
-        let (first, now) = (&self.views[0], self.replica.shards[0].log.latest_time());
+        let (first, time) = (&self.views[0], self.replica.shards[0].time());
         let row = |id| {
             let ruling = first.rulings.get(&Subject::Token(id))?;
-            Some(TokenRow::new(id, ruling, ruling.token?, first.is_live_token(id, now)))
+            Some(TokenRow::new(
+                id,
+                ruling,
+                ruling.token?,
+                first.token_due(id, &time) == guildhall_machine::Due::No,
+            ))
         };
         let page = paging.page(self.all_tokens().map(|(id, it)| (it.since.into(), id.0, id)));
         page.described(|ids| ids.into_iter().filter_map(row).collect())

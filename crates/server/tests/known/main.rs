@@ -21,11 +21,8 @@ mod leftovers;
 mod mistaken_words;
 mod mock_servers;
 mod parted_handoffs;
-mod purges;
 mod slow_phones;
 #[allow(dead_code)]
 mod stage;
-mod stolen_moderators;
 mod swamped_servers;
 mod two_histories;
-mod wrong_clocks;

@@ -70,6 +70,10 @@ pub fn group(request: &PeerRequest) -> Option<GroupId> {
         PeerRequest::Runs { .. }
         | PeerRequest::Addresses { .. }
         | PeerRequest::KeyChanges(_)
+        | PeerRequest::Joined(_)
+        | PeerRequest::Moved(..)
+        | PeerRequest::KeepKeys(_)
+        | PeerRequest::KeptKeys(_)
         | PeerRequest::KeyHead(_) => None,
         PeerRequest::Follow { group, .. }
         | PeerRequest::HasMore { group, .. }

@@ -119,7 +119,7 @@ export class Inbox implements AsyncIterable<Unread> {
     const markers = news
       ? { version: version + 1n, bytes: key.sealMarkers(news) }
       : { version: tag, bytes: new Uint8Array() };
-    const value = key.signed(hash.deposit, { home: home.server, vault: { ...vault, notes: [], markers } });
+    const value = key.signed(hash.deposit, { home: home.server, vault: { ...vault, notes: [], markers }, untold: [] });
     const { value: held } = await soleCall(home, { kind: "Deposit", value }, "Markers", timeLimitMs);
     if ((held.version === 0n && tag !== 0n) || held.bytes.length > 0) {
       const end = held.bytes.length < 8 ? 0n : decode(u64, held.bytes.slice(-8));

@@ -46,6 +46,11 @@ impl Stream {
         self.state().turns.get(user).map(|it| it.first_joined).into_iter().chain(unread).min()
     }
 
+    /// The first entry that gave each right.
+    pub(crate) fn titles(&self) -> impl Iterator<Item = &Entry> {
+        self.warrants.entries.values().map(|source| &source.1)
+    }
+
     /// Whether an heir of this circle at `position` has a warrant, given the group-`wide` stream.
     pub(crate) fn allows_heir(&self, position: u64, wide: &Self) -> bool {
         self.warrants.allows_heir(self.shared_warrants(), position, &wide.warrants)

@@ -64,7 +64,7 @@ pub fn requests() -> Vec<Request> {
         Request::Amend(
             key("ben").sign(moved.chain.amendment(Provision::OwnerKey(recovery.public()))),
         ),
-        Request::Deposit(eve.signing().sign(Deposit { home, vault: vault() })),
+        Request::Deposit(eve.signing().sign(Deposit { home, vault: vault(), untold: Vec::new() })),
         Request::Relist(recovery.sign(Relisting {
             home,
             over: vault().list_digest(),

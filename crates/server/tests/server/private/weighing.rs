@@ -37,11 +37,12 @@ fn a_handoffs_duration_does_not_tell_the_owner_how_busy_a_hidden_circle_is() {
 }
 
 /// Whether a member's long message gets `Busy`, just after so many requests to hidden circles.
-async fn is_refused_behind(hidden_requests: usize) -> bool {
+async fn is_refused_behind(hidden_requests: usize, is_in_circle: bool) -> bool {
     let scene = Scene::new(Policy::Full).await;
     let (site, wire, long) = (&scene.first, scene.wire(None), text(&"x".repeat(60_000)));
     let (member, insider) = (scene.member().await, scene.member().await);
     let hidden = insider.group.create_circle("hidden", Policy::Full).await.unwrap();
+    let circle = member.group.create_circle("own", Policy::Full).await.unwrap();
     let link = Uplink { bits_per_s: Some(100_000_000), ..Uplink::default() };
     site.each(|node| scene.world.set_uplink(&[node.address()], link));
     let request =
@@ -51,7 +52,7 @@ async fn is_refused_behind(hidden_requests: usize) -> bool {
         let call = Incoming { origin: None, probe: None, caller: None, route: Route::Client, body };
         site.server(site.leader()).handle(call).count()
     }));
-    let own = request(&member, scene.stream);
+    let own = request(&member, if is_in_circle { circle } else { scene.stream });
     tokio::select! {
         biased;
         never = async { (load.await, std::future::pending().await).1 } => never,
@@ -62,11 +63,17 @@ async fn is_refused_behind(hidden_requests: usize) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "K65: `Busy` showed a hidden circle's writes")]
-fn no_refusal_shows_that_a_hidden_circle_has_filled_a_queue() {
+fn no_refusal_in_the_group_shows_that_a_hidden_circle_has_filled_a_queue() {
     lift_quotas();
-    assert!(!run(is_refused_behind(0)));
-    assert!(!run(is_refused_behind(1200)), "K65: `Busy` showed a hidden circle's writes");
+    assert!(!run(is_refused_behind(1200, false)), "K65: `Busy` showed a hidden circle's writes");
+}
+
+#[test]
+#[should_panic(expected = "K65: `Busy` showed a hidden circle's writes")]
+fn no_refusal_in_another_circle_shows_it() {
+    lift_quotas();
+    assert!(!run(is_refused_behind(0, true)));
+    assert!(!run(is_refused_behind(1200, true)), "K65: `Busy` showed a hidden circle's writes");
 }
 
 /// Whether `site` says that the group cannot go on from a copy there.

@@ -3,7 +3,7 @@
 use guildhall_protocol::{Content, Policy, Role, StreamId};
 
 use crate::harness::*;
-use crate::stage::{DAY_S, LEAP_WAIT, boot_with_clocks};
+use crate::stage::{DAY_S, boot_with_clocks, leap};
 
 /// A member with a circle of their own, and a moderator.
 struct Cast {
@@ -64,7 +64,7 @@ fn only_a_leap_that_the_operator_confirms_ends_the_wait() {
             boot_with_clocks(&scene.first, 25 * DAY_S).await;
             confirm(&scene, 25).await;
             boot_with_clocks(&scene.first, 31 * DAY_S).await;
-            sleep(LEAP_WAIT).await;
+            leap(&scene.first).await;
             if is_confirmed {
                 confirm(&scene, 31).await;
                 sleep(seconds(120)).await;
@@ -74,4 +74,24 @@ fn only_a_leap_that_the_operator_confirms_ends_the_wait() {
             }
         });
     }
+}
+
+#[test]
+fn only_a_leap_that_the_operator_confirms_ends_an_heirs_wait() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (cast, heir) = (Cast::of(&scene).await, scene.member().await);
+        let link = cast.member.group.invite(&[cast.circle], HOUR, None).await.unwrap();
+        heir.group.join(&link, &<_>::default()).await.unwrap();
+        cast.kick(&scene).await;
+        boot_with_clocks(&scene.first, 31 * DAY_S).await;
+        leap(&scene.first).await;
+        let erase = async || {
+            heir.group.snapshot().await.unwrap();
+            heir.group.set(cast.circle, guildhall_protocol::Setting::RetentionS(Some(60))).await
+        };
+        assert!(erase().await.is_err(), "a witness's word has ended the wait");
+        confirm(&scene, 31).await;
+        erase().await.unwrap();
+    });
 }

@@ -1,5 +1,6 @@
 //! Whole: what a reader gets is proven and has no gap, whoever lies.
 
+mod cleared_raids;
 pub mod disputes;
 mod doors;
 pub mod failed_checks;
@@ -23,8 +24,10 @@ pub mod skips;
 pub mod spoilt_requests;
 pub mod spot_checks;
 pub mod stated_limits;
+mod stolen_moderators;
 mod stopped_links;
 pub mod thin_answers;
 mod told_losses;
 pub mod warrants;
 pub mod wrong_boots;
+mod wrong_clocks;

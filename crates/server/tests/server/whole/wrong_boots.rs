@@ -96,7 +96,7 @@ fn a_wrong_boot_leaves_no_harm_if_it_is_short_or_a_witness_answers() {
 }
 
 #[test]
-fn after_a_real_outage_the_time_is_right_in_two_minutes_or_once_a_witness_answers() {
+fn after_a_real_outage_the_time_is_right_once_a_witness_answers_or_the_operator_agrees() {
     for (home_is, wait_s) in [("up", 5), ("stopped too", 125), ("gone", 125)] {
         run(async {
             let scene = Scene::new(Policy::Full).await;
@@ -117,9 +117,14 @@ fn after_a_real_outage_the_time_is_right_in_two_minutes_or_once_a_witness_answer
             }
             let began = Instant::now();
             assert!(join(&scene, &scene.link).await.is_err());
-            assert_eq!(invite(&scene, 1).await.is_ok(), home_is == "up");
+            let short = scene.owner.invite(&[scene.stream], HOUR, None).await;
+            assert_eq!(short.is_ok(), home_is == "up");
             scene.say("meanwhile").await;
             sleep(seconds(wait_s).saturating_sub(began.elapsed())).await;
+            if home_is != "up" {
+                assert!(is_unconfirmed(site));
+                site.server(0).confirm_time(scene.wire(None).now()).await.unwrap();
+            }
             scene.owner.snapshot().await.unwrap();
             assert!(dating_error_s(&scene).await <= 1, "the home is {home_is}");
             assert_eq!(join(&scene, &scene.link).await, Err(Refusal::InviteInvalid.into()));
@@ -160,9 +165,11 @@ fn a_token_that_may_have_ended_during_a_stop_registers_nobody() {
             assert!(add("new", 3600).await.is_err());
             register("long").await.unwrap();
 
+            crate::stage::leap(&home).await;
+            let refused = Error::Declined { server: home.key(), problem: Problem::BadToken };
+            assert!(register("short").await.is_err_and(|it| it != refused), "it is not due");
             let today = scene.wire(None).now() + (days * DAY_S) as u32;
             home.server(0).confirm_time(today).await.unwrap();
-            let refused = Error::Declined { server: home.key(), problem: Problem::BadToken };
             assert_eq!(register("short").await, Err(refused));
         });
     }
@@ -177,6 +184,7 @@ fn a_leap_that_a_witness_agrees_to_purges_nothing_until_the_operator_does() {
         scene.say("fresh").await;
         site.crash_all();
         boot_with_clocks(&home, 6 * DAY_S).await;
+        crate::stage::leap(&home).await;
         (0..2).for_each(|replica| site.node(replica).set_clock_offset(6 * DAY_S));
         site.start_all().await;
         sleep(seconds(300)).await;
