@@ -67,7 +67,7 @@ export type { Addressed, Content, Entry, Head, Header, Rule, Setting } from "./w
 export type { Block, Offer, Problem, Quota, Refusal } from "./wire/frames.js";
 export type { Index, Position } from "./wire/numbers.js";
 export type { Card, Charter, Hint } from "./wire/records.js";
-export type { MapName, TailMode, Window } from "./wire/requests.js";
+export type { MapName, TailMode, Watch, Window } from "./wire/requests.js";
 export type {
   Hash,
   InviteTerms,

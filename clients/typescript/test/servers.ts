@@ -53,7 +53,7 @@ export function startServers(program = findProgram()) {
   }
 
   /** A home, or with three replicas also an authority, that admits anyone. */
-  async function serve(name: string, size: number) {
+  async function serve(name: string, size: number, { tables: more = "", env = {} } = {}) {
     const [root, ip] = [join(directory, name), `127.0.0.${9 + addresses.length}`];
     const config = ["--config", join(root, "guildhall.toml")] as const;
     addresses.push(ip);
@@ -71,7 +71,7 @@ export function startServers(program = findProgram()) {
       `[[replica]]\nsource_ip = "${ip}"`,
       ...Object.entries(ports).map(([key, port]) => `${key} = "127.0.0.1:${port}"`),
     ]);
-    const rest = [...tables, `[web]\nurl = "${url}"\n`].join("\n");
+    const rest = [...tables, `[web]\nurl = "${url}"\n`, more].join("\n");
     writeFileSync(config[1], readFileSync(config[1], "utf8").replace(/^\[\[replica\]\].*/ms, rest));
 
     const askAll = (path: string) =>
@@ -79,7 +79,10 @@ export function startServers(program = findProgram()) {
     let running: ChildProcess[] = [];
     async function start(): Promise<void> {
       running = replicas.map((_, at) =>
-        spawn(program, ["serve", ...config, "--replica", `${at}`], { stdio: "ignore" }),
+        spawn(program, ["serve", ...config, "--replica", `${at}`], {
+          stdio: "ignore",
+          env: { ...process.env, ...env },
+        }),
       );
       children.push(...running);
       while (!(await askAll("health?replica")).every((answer) => answer?.ok)) await setTimeout(50);

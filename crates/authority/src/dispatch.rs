@@ -106,6 +106,12 @@ impl Authority {
         local.stapling(wanted).reached_by(1).answer(ask, None, None).await
     }
 
+    /// Where the commits of a tenure arrive, if it serves here.
+    pub async fn hub(self: &Arc<Self>, id: TenureId) -> Answer<Arc<guildhall_tail::Hub>> {
+        let local = self.tenure(id);
+        local.current().await.map(|_| local.hub())
+    }
+
     /// Answers a fellow replica, with the replica's own answer unless it is about a copy.
     pub async fn answer_replica(self: Arc<Self>, request: ReplicaRequest) -> Answer {
         let frame = match request {

@@ -102,6 +102,7 @@ async fn start(directory: &Path, replicas: usize) -> Result<Hint> {
             handoffs: Allow::Nobody,
             quotas: guildhall_server::MemberQuotas::NONE,
             witness: None,
+            command_set: Config::COMMAND_SET,
         };
         let identity = Identity::new(key.seed());
         async move {

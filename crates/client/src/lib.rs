@@ -55,6 +55,7 @@ mod signed_head;
 mod silence;
 mod state;
 mod tail;
+mod wake_ups;
 mod write;
 
 pub use authors::SharedAuthorCheck;

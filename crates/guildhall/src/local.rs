@@ -46,7 +46,12 @@ impl Port {
 
 /// A server that lets anyone on this machine use it. Dropping it kills its processes.
 pub struct LocalServer {
-    program: PathBuf,
+    /// What the next process runs.
+    pub program: PathBuf,
+    /// Its further arguments.
+    pub arguments: Vec<String>,
+    /// Its further environment.
+    pub variables: Vec<(String, PathBuf)>,
     directory: PathBuf,
     /// Its config, as it was written.
     pub config: Config,
@@ -94,6 +99,8 @@ impl LocalServer {
         let children = (0..replicas).map(|_| None).collect();
         Ok(Self {
             program: program.into(),
+            arguments: Vec::new(),
+            variables: Vec::new(),
             directory,
             config,
             hint,
@@ -148,6 +155,8 @@ impl LocalServer {
         command
             .args(["serve", "--exit-with-stdin", "--replica", &replica.to_string(), "--config"])
             .arg(self.config_file())
+            .args(&self.arguments)
+            .envs(self.variables.clone())
             .envs(self.log_filter.iter().map(|filter| (process::LOG_VARIABLE, filter)))
             .env(process::THREADS_VARIABLE, process::cores()?.min(THREADS_MAX).to_string())
             // The pipe closes however this process ends, and the child ends with it.

@@ -91,6 +91,11 @@ impl Home {
         self.upstreams.relayed(group)
     }
 
+    /// Where the commits of a group that another server governs arrive.
+    pub fn hub(&self, group: GroupId) -> Arc<guildhall_tail::Hub> {
+        self.upstreams.hub(group)
+    }
+
     /// Sends every reader, and the replicas that share a trunk, to another replica.
     pub fn close_all(&self) {
         self.upstreams.sibling_trunks.close_all();

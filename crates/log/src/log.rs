@@ -236,7 +236,7 @@ impl<M: Machine> Log<M> {
     /// Whether commands of `set` may be proposed. It is switched on now if every member answers that it
     /// can apply them. From then on no replica runs a release that cannot.
     pub async fn switch_on(&self, set: u32) -> Result<bool, Unavailable> {
-        crate::switch::ask(&self.0.replica, set).await.ok_or(Unavailable)
+        crate::switch::ask(&self.0.replica, set).boxed().await.ok_or(Unavailable)
     }
 
     /// Takes the operator's word that these replicas are lost for good, so that a log with no leader

@@ -4,8 +4,9 @@
 //! upgraded and rolled back one at a time. The switch is part of the membership, and so comes before
 //! every command of its set, in the log and in each checkpoint.
 
+use std::collections::BTreeMap;
+
 use crate::changes;
-use crate::membership::Membership;
 use crate::replica::{Replica, Route};
 use crate::timing::SHORT_CALL;
 use crate::wire::{Answer, Request};
@@ -28,21 +29,27 @@ pub async fn ask(replica: &Replica, set: u32) -> Option<bool> {
 /// As the leader. A member that is silent may be on its way back to an older release, so each must answer.
 pub async fn answer(replica: &Replica, set: u32) -> Option<Answer> {
     (*replica.leads.borrow()).then_some(())?;
-    let calls =
-        replica.peers().into_iter().map(|it| replica.call(it, Request::CommandSet, SHORT_CALL));
-    let answers = futures::future::join_all(calls).await;
-    let has_it =
-        |answer: &Result<_, _>| matches!(answer, Ok(Answer::CommandSet(own)) if *own >= set);
+    let ask = async |peer| match replica.call(peer, Request::CommandSet, SHORT_CALL).await {
+        Ok(Answer::CommandSet(own)) => Some((peer, own)),
+        _ => None,
+    };
+    let answers = futures::future::join_all(replica.peers().into_iter().map(ask)).await;
+    let mut sets = BTreeMap::from_iter(answers.into_iter().flatten());
+    sets.insert(replica.config.replica, replica.config.command_set);
     let memberships = replica.wal.memberships();
     if memberships.committed.membership.switched_on >= set {
         return Some(Answer::Switched(true));
     }
     let now = memberships.newest();
-    if now.membership.command_set() < set || !answers.iter().all(has_it) {
+    let mut next = (*now.membership).clone();
+    for (number, member) in &mut next.members {
+        member.command_set = sets.get(number).copied().unwrap_or(0);
+    }
+    if next.command_set() < set {
         return Some(Answer::Switched(false));
     }
-    let switched_on = set.max(now.membership.switched_on);
-    changes::commit(replica, now, Membership { switched_on, ..(*now.membership).clone() }).await?;
+    next.switched_on = set.max(next.switched_on);
+    changes::commit(replica, now, next).await?;
     tracing::info!(log = replica.config.number, set, "a later set of commands is switched on");
     Some(Answer::Switched(true))
 }

@@ -80,6 +80,7 @@ impl View {
             }
             self.drop_key_rows(user);
             self.vaults.closures += 1;
+            self.forget_sleepers(user);
         }
         if self.accounts.has(&user) { Outcome::Rejected } else { Outcome::Done }
     }

@@ -219,6 +219,15 @@ pub enum Command {
     },
     /// Changes what is kept so that no replacement is missed.
     KeyRows(Vec<crate::KeyStep>),
+    /// Changes which devices wait to be woken.
+    Sleep(crate::SleepStep),
+}
+
+impl Command {
+    /// The set that must be switched on before it is proposed, unless every release of this format has it.
+    pub fn later_set(&self) -> Option<u32> {
+        matches!(self, Self::Sleep(_)).then_some(crate::Sleeper::COMMAND_SET)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -96,6 +96,7 @@ impl Command {
             StoreLoss(loss) => Some(loss.chain.group()),
             BeginLoss { group, .. } | DropRival { group, .. } => Some(*group),
             Tick
+            | Sleep(_)
             | Ticked { .. }
             | MarkHold
             | ListWitnesses { .. }

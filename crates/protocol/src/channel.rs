@@ -49,6 +49,8 @@ pub struct Modes {
     pub own: TailMode,
     /// As [`crate::Open::channels`].
     pub channels: Vec<(StreamId, TailMode)>,
+    /// It leaves some of the user's circles out, so one that it lacks is no reason to renew it.
+    pub is_partial: bool,
 }
 
 impl Modes {
@@ -68,7 +70,7 @@ impl Modes {
 impl crate::Open {
     /// Those of its tail, if it has one.
     pub fn modes(&self) -> Option<Modes> {
-        self.tail.map(|own| Modes { own, channels: self.channels.clone() })
+        self.tail.map(|own| Modes { own, channels: self.channels.clone(), is_partial: false })
     }
 }
 

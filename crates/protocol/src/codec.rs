@@ -140,6 +140,7 @@ pub enum Tag {
     NamerSeed = 103,
     Pass = 110,
     Preview = 111,
+    WakeUp = 130,
     Vouch = 50,
     VouchLeaf = 51,
     VouchNode = 52,

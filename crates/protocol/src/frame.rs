@@ -96,6 +96,8 @@ pub enum Frame {
     Markers(crate::SealedMarkers),
     /// Of a later release. See [`Frame::is_skipped`].
     Later(Extension),
+    /// The answer to [`crate::Request::PushKey`]: an uncompressed point of P-256.
+    PushKey(Bytes),
 }
 
 impl Frame {

@@ -80,6 +80,7 @@ mod turns;
 mod vault;
 pub mod verify;
 mod vouch;
+mod wake_up;
 mod warrant;
 mod window;
 
@@ -166,5 +167,6 @@ pub use tip::{LinkFault, Opening, Tip};
 pub use turns::{NO_TURN, Turns};
 pub use vault::{Deposit, Gap, Note, Recall, Relisting, Sealed, Unregistration, Vault};
 pub use vouch::{Staple, Staples, Vouch, VouchTree, Wanted};
+pub use wake_up::{WakeUp, Watch};
 pub use warrant::{Due, Grantor, Right, Source, Warrants};
 pub use window::Window;

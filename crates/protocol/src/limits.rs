@@ -146,3 +146,9 @@ pub const EXTENSIONS_BYTES_MAX: usize = 1024;
 pub const JUMPS_MAX: usize = 1024;
 /// How many positions one jump passes over.
 pub const JUMP_POSITIONS: std::ops::Range<u64> = 1 << 28..3 << 28;
+/// Groups in one [`crate::WakeUp`].
+pub const WAKE_GROUPS_MAX: usize = 64;
+/// Streams in one, over all its groups.
+pub const WAKE_STREAMS_MAX: usize = 256;
+/// Its endpoint.
+pub const WAKE_ENDPOINT_BYTES_MAX: usize = 2048;

@@ -93,6 +93,10 @@ pub enum Request {
     Relist(Signed<crate::Relisting>),
     /// From the owner, to the authority: dismiss the standby, and go on even if no other server stores that.
     DismissRiskingFork(Signed<crate::Amendment>),
+    /// To a home: which key does it sign its pushes with?
+    PushKey,
+    /// To the user's home: wake this device.
+    WakeUp(Signed<crate::WakeUp>),
 }
 
 /// Which copy an owner means by [`Request::Reopen`].
@@ -504,6 +508,7 @@ impl Request {
                 .is_well_formed())
             .then(|| "a note that is too long, or under another key".to_owned()),
             Self::Appoint { hint, .. } => broken_hint(std::slice::from_ref(hint)),
+            Self::WakeUp(signed) => signed.value.broken_rule(),
             Self::Tell { joins, .. } => over(joins.len(), INTRODUCED_JOINS_MAX, "joins"),
             Self::Vouch { servers, .. } => over(servers.len(), VOUCHED_SERVERS_MAX, "servers"),
             _ => self.ask()?.value.broken_rule(),

@@ -55,6 +55,8 @@ pub struct Config {
     pub sealed_directory: Option<PathBuf>,
     /// How many logs the groups are spread over. Fixed once there is data.
     pub logs: u8,
+    /// [`Config::COMMAND_SET`], or less for a test that stands this release in for an earlier one.
+    pub command_set: u32,
     /// Users who may register.
     pub registrations: Allow,
     /// Owners who may found groups.
@@ -73,7 +75,7 @@ impl Config {
     /// The most logs that a server can run.
     pub const LOGS_MAX: u8 = 16;
     /// The newest set of commands that this release applies. One that adds a kind raises it.
-    pub const COMMAND_SET: u32 = 1;
+    pub const COMMAND_SET: u32 = 2;
     /// An empty file in the data directory, from before a restore's first write until after its last.
     pub(crate) const RESTORING: &str = "restoring";
     /// Holds the new directories of an upgrade, and this file while they are being swapped in.
@@ -136,7 +138,7 @@ impl Config {
             server: self.key.public().0,
             replica: self.replica,
             members: self.listed(),
-            command_set: Self::COMMAND_SET,
+            command_set: self.command_set,
             directory: self.log_directory(number),
         }
     }

@@ -23,5 +23,6 @@ pub fn config() -> Config {
         handoffs: Allow::Anyone,
         quotas: Default::default(),
         witness: None,
+        command_set: Config::COMMAND_SET,
     }
 }

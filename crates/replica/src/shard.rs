@@ -70,6 +70,9 @@ impl Shard {
     }
 
     pub async fn propose(&self, command: &Command) -> Result<Outcome, Unavailable> {
+        if let Some(set) = command.later_set() {
+            self.log.switch_on(set).await?.then_some(()).ok_or(Unavailable)?;
+        }
         self.log.propose(command.encode_from(Some(self.state.process()))).await
     }
 }

@@ -226,7 +226,7 @@ impl Server {
         }
     }
 
-    async fn check_signed(&self, home: PublicKey, claims: Vec<Claim>) -> Answer<()> {
+    pub(crate) async fn check_signed(&self, home: PublicKey, claims: Vec<Claim>) -> Answer<()> {
         let is_signed = home == self.replica.config.key.public()
             && self.replica.signatures.all_hold(GroupId::ZERO, claims).await;
         is_signed

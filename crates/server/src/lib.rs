@@ -7,6 +7,7 @@
 //! | [`admin`] | The operator's lists, blocks, deletions and tokens |
 //! | `dispatch`, `users` | Where a call goes, and what its caller hears meanwhile |
 //! | `directory`, `accounts`, `vouching` | The replica's logs as its home reads them, and the requests that only they can answer |
+//! | `wake_ups` | Watches for sleeping devices, and has a [`PushService`] wake them |
 //! | `front`, `fronts` | A [`Front`], and what a replica gives one |
 //! | [`seed`] | Builds a replica's data offline |
 //! | [`backup`] | Writes, checks and restores a server's backup |
@@ -29,6 +30,7 @@ mod status;
 mod stops;
 mod users;
 mod vouching;
+mod wake_ups;
 
 pub use front::message::FrontStatus;
 pub use front::{Front, FrontConfig, FrontRefusal};
@@ -49,6 +51,7 @@ pub use guildhall_replica::{ArrangeError, Placement};
 pub use operate::ConfirmTimeError;
 pub use server::Server;
 pub use status::{FullGroup, GroupStatus, Status, Unreached};
+pub use wake_ups::{PushService, Pushed};
 
 /// What a test needs to call as another server. It may change in any release.
 #[doc(hidden)]

@@ -1,7 +1,7 @@
 //! A home and an authority on one replica, and how they start and stop.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use futures::future::{BoxFuture, join_all};
 use guildhall_authority::{Authority, Retirement};
@@ -24,6 +24,7 @@ pub struct Server {
     pub(crate) authority: Arc<Authority>,
     pub(crate) draining: AtomicBool,
     pub(crate) fronts: Reports,
+    pub(crate) push: OnceLock<Arc<dyn crate::PushService>>,
     /// Other servers' ticks that are not in the log yet.
     pub(crate) unsaved_ticks: Arc<Mutex<Witnessed>>,
     /// The last second in which the logs were confirmed for a vouch.
@@ -93,6 +94,7 @@ impl Server {
             authority,
             draining,
             fronts: Reports::default(),
+            push: OnceLock::new(),
             unsaved_ticks,
             vouched_at,
         }))

@@ -164,6 +164,7 @@ impl Operator {
             handoffs: Allow::Anyone,
             quotas: Default::default(),
             witness: self.witness.lock().clone(),
+            command_set: Config::COMMAND_SET,
         }
     }
 

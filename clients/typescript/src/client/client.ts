@@ -8,7 +8,7 @@ import type { Phrase } from "../rules/phrase.js";
 import type { Preview } from "../verify/preview.js";
 import type { Note } from "../wire/keys.js";
 import type { Charter, Hint } from "../wire/records.js";
-import type { Request } from "../wire/requests.js";
+import type { Request, Watch } from "../wire/requests.js";
 import { type Hash, type Key, type Policy, type Signed, ZERO } from "../wire/state.js";
 import { type Diagnosis, diagnose } from "./diagnose.js";
 import type { User } from "./directory.js";
@@ -24,6 +24,7 @@ import type { Store } from "./store.js";
 import { hasLeft, namedHint, survey } from "./survey.js";
 import { never } from "./timing.js";
 import { deposit, groupsOf, moveIn, noteOf, unregister } from "./vault.js";
+import { pushKey, wakeFor } from "./wake-ups.js";
 
 export interface Options {
   /** One `SecretKey` is a user with no recovery key. */
@@ -144,6 +145,20 @@ export class Client {
   /** Closes the user's account at their home, which frees `handle` and drops their list of groups. With a vault it takes the phrase. */
   unregister(handle: string): Promise<void> {
     return unregister(this.user, handle);
+  }
+
+  /** The key under which the device subscribes at its push service: the `applicationServerKey`. */
+  pushKey(): Promise<Uint8Array> {
+    return pushKey(this.user);
+  }
+
+  /**
+   * Has the home send one empty push to `endpoint` at the first news in `watches`. Once woken, call this again with new
+   * ones, and only then read, so that nothing falls in between. It replaces the last call for that endpoint, and with no
+   * watches cancels it.
+   */
+  wakeFor(endpoint: string, watches: readonly Watch[]): Promise<void> {
+    return wakeFor(this.user, endpoint, watches);
   }
 
   get keyring(): Keyring {

@@ -17,7 +17,7 @@ import type { Addressed, Content } from "../wire/entries.js";
 import { type Offer, type Refusal, toldTurn } from "../wire/frames.js";
 import type { Position } from "../wire/numbers.js";
 import { type Card, Hint } from "../wire/records.js";
-import type { MapName, Window } from "../wire/requests.js";
+import type { MapName, Watch, Window } from "../wire/requests.js";
 import { Hash, Key, type Member, type Signed } from "../wire/state.js";
 import { servedAfter, takeChain } from "./branches.js";
 import { Courier } from "./courier/courier.js";
@@ -41,6 +41,7 @@ import { readSaved, type Saved, writeSaved } from "./saved.js";
 import { Follower, type GroupParts, type Session, type View } from "./session.js";
 import { Keeper, type Store } from "./store.js";
 import { never } from "./timing.js";
+import { watch } from "./wake-ups.js";
 import { CORRECTIONS_MAX, Writer } from "./writer.js";
 
 /** One user's way into one group. The group-wide stream's id is `id`. */
@@ -385,6 +386,14 @@ export class Group extends OwnerCalls {
   /** The places in circles that the user has been offered. Answer one by writing `Accept` or `Decline` to its circle. */
   offers(): AsyncIterable<Offer> {
     return this.parts.reader.offers(never());
+  }
+
+  /**
+   * What `Client.wakeFor` needs of this group: from now on, others' messages in `streams` are news, and so is any change
+   * of the user's `offers`. The push service learns when there is news, so circles count only if they are named.
+   */
+  watch(streams: readonly Hash[] = [this.id], { offers = true } = {}): Promise<Watch> {
+    return watch(this, this.parts, streams, offers);
   }
 
   /**

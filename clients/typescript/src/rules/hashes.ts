@@ -18,7 +18,7 @@ import {
   OwnerChange,
   Succession,
 } from "../wire/records.js";
-import { Ask, Delivery, Endorsement, Lookup, Mandate, Registration, Submit } from "../wire/requests.js";
+import { Ask, Delivery, Endorsement, Lookup, Mandate, Registration, Submit, WakeUp } from "../wire/requests.js";
 import { FirstRoots, Hash, Key, type Roots, Salt, Settings, Signature, signed, ZERO } from "../wire/state.js";
 import { Vouch } from "../wire/vouches.js";
 import { native } from "./native.js";
@@ -108,6 +108,7 @@ export const hash = {
   namerSeed: tagged(103, Salt),
   boundSeed: tagged(93, pair(pair(Salt, u32), bool)),
   unregistration: tagged(97, Unregistration),
+  wakeUp: tagged(130, WakeUp),
   vouch: tagged(50, Vouch),
   vouchLeaf: tagged(51, Hash),
   vouchNode: tagged(52, twoHashes),

@@ -306,6 +306,7 @@ export const Frame = variants({
   Lag: { lag_s: option(u32), witness: option(Key), is_signed_ahead: bool },
   Markers: { value: SealedMarkers },
   Later: { value: Extension },
+  PushKey: { value: bytes },
 });
 export type Frame = Infer<typeof Frame>;
 

@@ -1,6 +1,6 @@
 // The formats of what a client sends.
 
-import { choice, type Infer, list, option, pair, string, struct, UNUSED, u32, u64, variants } from "./bcs.js";
+import { bool, choice, type Infer, list, option, pair, string, struct, UNUSED, u32, u64, variants } from "./bcs.js";
 import { Addressed, Admission, Head } from "./entries.js";
 import { Extension, Extensions } from "./extensions.js";
 import { Attestation, Parcel, Statement } from "./frames.js";
@@ -127,6 +127,18 @@ export const Delivery = struct({ server: Key, group: Hash, tenure: u32, parcel: 
 
 const Cosignature = struct({ certificate: Certificate, signature: Signature });
 
+/** What is news in one group, after the `heads` that answered `ask`. */
+export const Watch = struct({ ask: Ask, heads: signed(Statement), streams: list(Hash), has_offers: option(bool) });
+export type Watch = Infer<typeof Watch>;
+
+export const WakeUp = struct({
+  user: Key,
+  home: Key,
+  endpoint: string,
+  watches: list(Watch),
+  certificate: option(Certificate),
+});
+
 export const Request = variants({
   Chain: { group: Hash, known: u32, last: option(Hash) },
   Lookup: { value: signed(Lookup) },
@@ -154,5 +166,7 @@ export const Request = variants({
   RegisterWithToken: { registration: signed(Registration), token: string },
   Relist: { value: signed(Relisting) },
   DismissRiskingFork: { value: signed(Amendment) },
+  PushKey: {},
+  WakeUp: { value: signed(WakeUp) },
 });
 export type Request = Infer<typeof Request>;

@@ -62,7 +62,7 @@ pub(crate) struct Opened {
 impl Opener {
     /// Asks for no commit and no tail.
     pub fn bare() -> Self {
-        let modes = Modes { own: TailMode::Full, channels: Vec::new() };
+        let modes = Modes { own: TailMode::Full, channels: Vec::new(), is_partial: false };
         Self {
             channels: None,
             ..Self::resuming(|_, next| next, &BTreeMap::new(), (&modes, None), None)

@@ -57,6 +57,7 @@ pub fn config(name: &str, replicas: usize, replica: usize) -> Config {
         handoffs: Allow::Anyone,
         quotas: Default::default(),
         witness: None,
+        command_set: Config::COMMAND_SET,
     }
 }
 

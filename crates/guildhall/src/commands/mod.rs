@@ -33,6 +33,7 @@ mod standby;
 mod status;
 mod values;
 mod verdict;
+mod wake;
 
 use std::io::IsTerminal;
 use std::path::PathBuf;
@@ -166,6 +167,9 @@ enum UserCommand {
     Settings(settings::SettingsCommand),
     #[command(flatten)]
     Governance(governance::GovernanceCommand),
+    /// Have your home wake a sleeping device, by an empty Web Push
+    #[command(subcommand)]
+    Wake(wake::WakeCommand),
     /// Replay a stream from its start: every link, signature, purge and state root
     Audit(audit::Audit),
 }
@@ -256,6 +260,7 @@ impl UserCommand {
             Self::ClearRaid(command) => command.run(account).await,
             Self::Settings(command) => command.run(account).await,
             Self::Governance(command) => command.run(account).await,
+            Self::Wake(command) => command.run(account).await,
             Self::Audit(command) => command.run(account).await,
         }
     }

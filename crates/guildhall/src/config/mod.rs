@@ -1,6 +1,7 @@
 //! A server's config file, which is the same on every replica.
 
 mod draft;
+pub(crate) mod push;
 mod quotas;
 mod replicas;
 #[cfg(test)]
@@ -46,6 +47,7 @@ pub struct Config {
     pub allow: Allowed,
     #[serde(default)]
     pub quotas: quotas::Quotas,
+    pub(crate) push: Option<push::Push>,
     #[serde(default)]
     web: Web,
     #[serde(rename = "replica")]
@@ -204,6 +206,7 @@ impl Config {
             sealed_directory,
             logs,
             allow_private_addresses,
+            push,
             web,
             ..
         } = self.clone();
@@ -214,6 +217,7 @@ impl Config {
             sealed_directory,
             logs,
             allow_private_addresses,
+            push,
             web,
             ..later.clone()
         }

@@ -82,13 +82,15 @@ fn a_draft_reads_back_with_its_examples_switched_on() {
     let draft =
         Draft { name: "\"{groups}\"".into(), witness: None, allow, web_url: None, replicas };
     let text = draft.render();
-    let is_example =
-        |line: &&str| line.contains(" = ") || ["[quotas]", "[web]", "[[front]]"].contains(line);
+    let is_example = |line: &&str| {
+        line.contains(" = ") || ["[quotas]", "[push]", "[web]", "[[front]]"].contains(line)
+    };
     let lines = text.lines().map(|line| line.strip_prefix("# ").filter(is_example).unwrap_or(line));
     let config = parse(&lines.collect::<Vec<_>>().join("\n")).unwrap();
     assert_eq!((&config.name.0, &config.allow), (&draft.name, &draft.allow));
     assert_eq!((config.logs, config.certificate_files().is_some()), (Some(3), true));
     assert_eq!((config.fronts.len(), config.witness.is_some()), (1, true));
+    assert_eq!(config.push.as_ref().map(|it| it.hosts.len()), Some(4));
     assert_eq!(config.quotas.of_addresses(), guildhall_host::AddressQuotas::default());
     assert_eq!(config.quotas.of_members().bytes, guildhall_server::MemberQuotas::default().bytes);
 }

@@ -9,6 +9,7 @@ mod metrics;
 pub mod operator;
 mod own_calls;
 mod places;
+mod push;
 mod reload;
 pub(crate) mod web;
 
@@ -53,6 +54,10 @@ pub struct Serve {
     /// End at once when standard input closes, as it does when a parent process dies
     #[arg(long, hide = true)]
     exit_with_stdin: bool,
+    /// For tests of upgrades: behave as a release that has only this set of commands
+    #[arg(long, hide = true, default_value_t = guildhall_server::Config::COMMAND_SET)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=i64::from(guildhall_server::Config::COMMAND_SET)))]
+    command_set: u32,
 }
 
 impl Serve {
@@ -82,7 +87,7 @@ impl Serve {
         let mut displaced = pin!(displacement(disk.clone()));
 
         let (server, _listeners) = tokio::select! {
-            started = start(&config, replica, key, disk) => started?,
+            started = start(&config, (replica, self.command_set), key, disk) => started?,
             failure = &mut displaced => return Err(failure),
             () = stop.requested() => return Ok(()),
         };
@@ -151,7 +156,7 @@ async fn displacement(disk: Arc<LockedDisk>) -> Failure {
 
 async fn start(
     config: &Config,
-    index: usize,
+    (index, command_set): (usize, u32),
     key: SecretKey,
     disk: Arc<LockedDisk>,
 ) -> Outcome<(Arc<Server>, Vec<Task>)> {
@@ -170,9 +175,12 @@ async fn start(
     let options = ServeOptions { replica: Some(index), ..ServeOptions::new(host.threads.clone()) };
     let (hint, connections_max) = (config.hint(key.public()), bound.limits.connections_max);
     let report = |damage| _ = opening.damage.set(damage);
-    let server =
-        Server::open_reporting(host, server_config(config, index, key.clone()), report).await;
+    let push = config.push.as_ref().map(|it| push::WebPush::new(it, &key)).transpose()?;
+    let settings =
+        guildhall_server::Config { command_set, ..server_config(config, index, key.clone()) };
+    let server = Server::open_reporting(host, settings, report).await;
     let server = server.at("open", &config.directory(index))?;
+    push.into_iter().for_each(|it| server.wake_by(Arc::new(it)));
     listeners.extend(first_start::begin_if_meant(config, &server));
     let running = server.clone();
     let reloader = Reloader {
@@ -250,5 +258,6 @@ pub fn server_config(config: &Config, replica: usize, key: SecretKey) -> guildha
         handoffs: allow(&config.allow.handoffs),
         quotas: config.quotas.of_members(),
         witness: config.witness.as_ref().map(|it| it.0.clone()),
+        command_set: guildhall_server::Config::COMMAND_SET,
     }
 }

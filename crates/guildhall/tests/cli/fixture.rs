@@ -83,6 +83,7 @@ impl World {
     pub fn user(&self, name: &str) -> User {
         User {
             name: name.into(),
+            program: PROGRAM.into(),
             profile: self.path().join("users").join(name),
             directory: self.path().into(),
         }
@@ -108,12 +109,13 @@ impl World {
 pub struct User {
     pub name: String,
     pub profile: PathBuf,
+    pub program: PathBuf,
     directory: PathBuf,
 }
 
 impl User {
     pub fn command(&self, line: &str) -> Command {
-        let mut command = Command::new(PROGRAM);
+        let mut command = Command::new(&self.program);
         command.args(line.split_whitespace()).current_dir(&self.directory);
         command.env("GUILDHALL_PROFILE", &self.profile).env("TOKIO_WORKER_THREADS", "2");
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());

@@ -222,6 +222,7 @@ impl Setup<'_> {
             handoffs: Allow::Anyone,
             quotas: Default::default(),
             witness: None,
+            command_set: Config::COMMAND_SET,
         }
     }
 }

@@ -78,6 +78,13 @@ impl Memory {
         self.check_vaults(4)
     }
 
+    /// Refuses unless another device may wait to be woken. Those get as much as accounts.
+    pub fn check_sleeper(&self) -> Result<(), Problem> {
+        let has_room =
+            self.logs[0].view().sleepers_footprint() < self.least_bytes() / ACCOUNTS_DIVISOR;
+        has_room.then_some(()).ok_or_else(|| self.refuse(Load::AccountMemory))
+    }
+
     /// Whether another user's replacement may be kept. Those get an eighth as much as accounts.
     pub fn has_room_for_replacement(&self) -> bool {
         let held = self.logs[0].view().rulings.len() as u64 * RULING_BYTES;

@@ -29,6 +29,14 @@ fn of_case(name: &str) -> &'static crate::cases::Exchange {
     &CASES.iter().find(|case| case.name == name).unwrap().exchange
 }
 
+fn wake_up(group: &Authority) -> WakeUp {
+    let ask = group.ask("ada", Operation::check(&[])).value;
+    let heads = group.answer(&ask).statement().unwrap().clone();
+    let watches = vec![Watch { ask, heads, streams: vec![group.main()], has_offers: Some(false) }];
+    let endpoint = "https://push.example/7".into();
+    WakeUp { user: id("ada"), home: id("home"), endpoint, watches, certificate: None }
+}
+
 pub fn requests() -> Vec<Request> {
     let moved = twice_handed_off();
     let (group, user, home) = (moved.group(), id("ada"), id("home"));
@@ -109,6 +117,8 @@ pub fn requests() -> Vec<Request> {
         Request::Ask(moved.ask("ada", Operation::check(&[]))),
         handing,
         Request::Attest(attestation().value.nonce),
+        Request::PushKey,
+        Request::WakeUp(key("ada").sign(wake_up(&moved))),
         Request::Reached(attestation()),
         Request::Endorse(key("olga").sign(Endorsement {
             server: home,
@@ -182,6 +192,7 @@ fn frames() -> Vec<Frame> {
         &answered[..],
         &[
             Frame::Renew,
+            Frame::PushKey(vec![4; 65].into()),
             Frame::Done,
             Frame::Vault(vault()),
             Frame::Markers(guildhall_protocol::SealedMarkers {

@@ -44,6 +44,7 @@ pub fn config(name: &str, replicas: usize) -> Config {
         handoffs: Allow::Anyone,
         quotas: QUOTAS.get(),
         witness: None,
+        command_set: Config::COMMAND_SET,
     }
 }
 

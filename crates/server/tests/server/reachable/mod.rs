@@ -26,4 +26,5 @@ pub mod slowness;
 pub mod statuses;
 pub mod telling_homes;
 pub mod versions;
+mod wake_ups;
 pub mod warming;
