@@ -41,6 +41,7 @@ const OTHER_COUNTERS: &[(&str, &str)] = &[
     ("connections_refused", "Connections closed at the limit on open files or unsent bytes."),
     ("disk_refusals", "Requests refused for lack of disk."),
     ("limit_refusals", "Requests refused, by the limit that they met."),
+    ("pushes", "Pushes sent to wake devices, by what became of them."),
     ("version_mismatches", "Calls that failed because the other side has another wire version."),
 ];
 
@@ -70,6 +71,7 @@ const GAUGES: &[(&str, &str)] = &[
     ("open_trunks", "Trunks that homes have open to this authority."),
     ("serving", "1 while this replica or front serves."),
     ("serving_fronts", "Serving fronts that this replica hears from."),
+    ("sleeping_devices", "Devices that wait to be woken, if this replica leads the first log."),
     ("time_unconfirmed", "1 while a leap of the clocks awaits the operator."),
     ("unreached_servers", "Other servers that this replica needs and cannot reach."),
     (

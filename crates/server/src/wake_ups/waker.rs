@@ -22,6 +22,8 @@ const PAUSE_MAX: Duration = Duration::from_secs(600);
 /// From the end of one push to the next for the same endpoint.
 const GAP: Duration = Duration::from_secs(1);
 
+const SLEEPING: &str = "guildhall_sleeping_devices";
+
 type Turn = tokio::sync::Mutex<()>;
 
 struct Waker {
@@ -37,7 +39,7 @@ pub(super) async fn run(watcher: Watcher, service: Arc<dyn PushService>) {
     while leads.wait_for(|leads| *leads).await.is_ok() {
         tokio::select! {
             biased;
-            _ = leads.wait_for(|leads| !*leads) => {}
+            _ = leads.wait_for(|leads| !*leads) => metrics::gauge!(SLEEPING).set(0.0),
             () = waker.follow_rows() => return,
         }
     }
@@ -58,7 +60,7 @@ impl Waker {
                     None => tasks.remove(&device),
                 };
             }
-            metrics::gauge!("guildhall_sleeping_devices").set(tasks.len() as f64);
+            metrics::gauge!(SLEEPING).set(tasks.len() as f64);
             old = new;
             if views.changed().await.is_err() {
                 return;
