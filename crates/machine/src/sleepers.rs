@@ -1,12 +1,9 @@
 //! The devices that wait to be woken. They are [added rows](crate::AddedRows) of the first log.
 
 use bytes::Bytes;
-use guildhall_protocol::{
-    GroupId, Hash, Head, PublicKey, StreamId, Tag, Time, decode, encode, hash,
-};
-use serde::{Deserialize, Serialize};
+use guildhall_protocol::{PublicKey, Tag, decode, encode, hash};
 
-use crate::{AddedRows, Outcome, View, diff};
+use crate::{AddedRows, Outcome, SleepStep, Sleeper, View, diff};
 
 /// Tags of tables.
 const SLEEPERS: u8 = 1;
@@ -17,43 +14,6 @@ pub const SLEEPERS_MAX: usize = 8;
 /// What the replica that watches takes for each group, and for each stream.
 const WATCH_BYTES: u64 = 8 << 10;
 const STREAM_BYTES: u64 = 1 << 10;
-
-/// A device, and what it is to be woken for.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Sleeper {
-    pub user: PublicKey,
-    pub endpoint: String,
-    /// The number of the key that asked.
-    pub key_number: u32,
-    /// Tells this sleep from the device's others.
-    pub id: u64,
-    pub since: Time,
-    /// With none, the device is not woken.
-    pub watches: Vec<Watched>,
-}
-
-/// See [`guildhall_protocol::Watch`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Watched {
-    pub group: GroupId,
-    /// The record that began the tenure which signed the heads.
-    pub record: Hash,
-    pub heads: Vec<Head>,
-    pub streams: Vec<StreamId>,
-    pub has_offers: Option<bool>,
-}
-
-/// See [`crate::Command::Sleep`].
-#[derive(Debug, Serialize, Deserialize)]
-pub enum SleepStep {
-    Begin(Sleeper),
-    /// Unless another sleep has begun since.
-    End {
-        user: PublicKey,
-        endpoint: String,
-        id: u64,
-    },
-}
 
 fn prefix(user: PublicKey) -> Bytes {
     encode(&(SLEEPERS, user)).into()
@@ -68,9 +28,6 @@ fn read(row: &[u8]) -> Sleeper {
 }
 
 impl Sleeper {
-    /// The first set of commands that has them.
-    pub const COMMAND_SET: u32 = 2;
-
     fn footprint(&self) -> u64 {
         self.watches.iter().map(|it| WATCH_BYTES + it.heads.len() as u64 * STREAM_BYTES).sum()
     }

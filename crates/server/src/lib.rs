@@ -24,6 +24,7 @@ mod latency;
 mod levelling;
 mod markers;
 mod operate;
+mod push;
 mod server;
 mod standing;
 mod status;
@@ -49,9 +50,9 @@ pub use guildhall_replica::{
 };
 pub use guildhall_replica::{ArrangeError, Placement};
 pub use operate::ConfirmTimeError;
+pub use push::{PushService, Pushed};
 pub use server::Server;
 pub use status::{FullGroup, GroupStatus, Status, Unreached};
-pub use wake_ups::{PushService, Pushed};
 
 /// What a test needs to call as another server. It may change in any release.
 #[doc(hidden)]

@@ -6,34 +6,11 @@ mod watch;
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use futures::future::BoxFuture;
 use guildhall_machine::{Command, Outcome, SleepStep, Sleeper, View, Watched};
 use guildhall_protocol::{ByUser, Frame, Problem, PublicKey, Signed, WakeUp, Watch};
 use guildhall_replica::{Answer, COMMAND_BYTES, Floor, Load, check_supported};
 
-use crate::Server;
-
-/// The push services that the operator has listed.
-pub trait PushService: Send + Sync + 'static {
-    /// The public key that pushes are signed with, which a device subscribes under.
-    fn key(&self) -> Bytes;
-    /// Whether `endpoint` is at one of them.
-    fn admits(&self, endpoint: &str) -> bool;
-    /// Sends one empty push, if it admits `endpoint`. It ends within seconds.
-    fn push(&self, endpoint: &str) -> BoxFuture<'static, Pushed>;
-}
-
-/// What became of a push.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Pushed {
-    /// The service has it.
-    Taken,
-    /// It will never take one for that endpoint.
-    Refused,
-    /// It may later.
-    Failed,
-}
+use crate::{PushService, Server};
 
 /// Whether the user's key of that `number` may still learn when their groups have news.
 fn check_key(

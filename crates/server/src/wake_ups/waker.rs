@@ -11,8 +11,9 @@ use guildhall_machine::{AddedRows, Command, SleepStep, Sleeper};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
+use super::check_key;
 use super::watch::Watcher;
-use super::{PushService, Pushed, check_key};
+use crate::{PushService, Pushed};
 
 /// A device that has had no news for so long is forgotten.
 const SLEEP_S_MAX: u32 = 30 * 86_400;
