@@ -121,3 +121,10 @@ A channel's name that is in use at the copy's end still stays, as do texts beyon
 ## A channel's name
 
 **Fixed.** The fold already let a range of one position take it. The copy strips the row, whose hash stays the same, so the checkpoint also had to notice a change that no root shows. The test is `a_stopped_copy_erases_a_channels_present_name_…`.
+
+## More than 2,048 ranges
+
+**Fixed.** A copy owed no more than one `Missing` could name. A loss may now be followed by several, so the count of a copy's room is gone, for standbys too.
+A reader sees one slot at a time, so the rule has no state: the list after *k* others must begin past index 2,048 *k*, as it does if those are full. In a long stream a dishonest tenure can thus list texts a little later than at its loss, where it could have listed them all.
+
+The runs that a copy owes are now kept in order, since each new one sorted them all. The search for lost texts leaves them out: past its own limit it bridges gaps, and would have taken texts that nobody had purged.

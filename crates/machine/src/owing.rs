@@ -1,13 +1,12 @@
 //! A standby's copy that lacks texts whose purges are still to come.
 //!
 //! Its source no longer has those texts, and their purges may lie any distance ahead. So the copy goes
-//! on without them, and a rescue lists them as [missing](Content::Missing). It owes
-//! no more than that one commit can name exactly. So does a stopped copy, of what its successor purges.
+//! on without them, and a rescue lists them as [missing](Content::Missing). So does a stopped
+//! copy, of what its successor purges.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use guildhall_protocol::limits::MISSING_RANGES_MAX;
 use guildhall_protocol::{Chain, Content, Index, Positions, Slot, StreamId, decode};
 
 use crate::format::{Rule, Rules};
@@ -15,15 +14,6 @@ use crate::history::{Stream, merged};
 use crate::{Foretold, Group, Outcome, Phase, TenureId, View};
 
 impl Stream {
-    /// How many more ranges a rescue could list, once the purges before `end` have come. A name needs
-    /// a range of its own, and so may split another, as does each loss.
-    fn room_to_owe(&self, end: u64) -> usize {
-        let state = self.state();
-        let names = state.names.awaited.range((end, 0)..).count();
-        let ranges = self.owed.beyond(end).count() + 2 * names + state.settings.losses.len();
-        MISSING_RANGES_MAX.saturating_sub(ranges)
-    }
-
     /// Whether it has a name or a topic at `slot` that a purge can take.
     pub fn holds_name_at(&self, slot: u64) -> bool {
         let state = self.state();
@@ -35,14 +25,13 @@ impl Stream {
         self.holds_name_at(slot)
             && (rules.has(Rule::NamesGoSingly) || !self.state().settings.is_named_at(slot))
             && self.owed.first_unexpected(slot, self.size()) > slot
-            && self.room_to_owe(0) > 1
     }
 
-    /// What it would withhold for `row`, unless that is nothing new, or more than it may owe.
+    /// What it would withhold for `row`, unless that is nothing new.
     pub fn news_in_purge(&self, Foretold { purge, positions, .. }: &Foretold) -> Option<Positions> {
         let held = positions.start..positions.end.min(self.size());
         let new = self.owed.first_unexpected(held.start, *purge)..held.end;
-        (*purge >= self.size() && !new.is_empty() && self.room_to_owe(0) > 0).then_some(new)
+        (*purge >= self.size() && !new.is_empty()).then_some(new)
     }
 
     /// The positions in `found`, and those that await a purge. More may since the search was made.
@@ -88,30 +77,19 @@ impl Group {
         let backlog = &self.tenure.backlog;
         !backlog.lacks_purge()
             || backlog.ends().all(|(id, end)| {
-                let held = self.streams.get(&id);
-                let room = held.map_or(MISSING_RANGES_MAX, |held| held.room_to_owe(end.position));
-                let slots = backlog.runs_of(&id).flat_map(|it| it.run.slots.encoded());
-                ranges_owed(slots, end.position).is_some_and(|ranges| ranges <= room)
+                let mut slots = backlog.runs_of(&id).flat_map(|it| it.run.slots.encoded());
+                slots.all(|slot| Slot::purge_of(slot) < Some(end.position) || may_owe(slot))
             })
     }
 }
 
-/// As [`Stream::room_to_owe`] will count them. `None` if a stream's own name or topic is among them:
-/// no purge takes one that is in use, as it may be at an early cut.
-fn ranges_owed<'a>(slots: impl Iterator<Item = &'a [u8]>, end: u64) -> Option<usize> {
-    let (mut ranges, mut last) = (0, None);
-    for encoded in slots {
-        let purge = Slot::purge_of(encoded).filter(|purge| *purge >= end);
-        ranges += usize::from(purge.is_some() && purge != last);
-        if purge.is_some() && Slot::message_time(encoded).is_none() {
-            let slot: Slot = decode(encoded).ok()?;
-            matches!(slot.entry()?.content, Content::Join { .. } | Content::SetName(_))
-                .then_some(())?;
-            ranges += 2;
-        }
-        last = purge;
-    }
-    Some(ranges)
+/// Whether it is a message or has a member's name. No other name may be in use at an early cut.
+fn may_owe(encoded: &[u8]) -> bool {
+    let names_member = |slot: Slot| {
+        slot.entry()
+            .is_some_and(|it| matches!(it.content, Content::Join { .. } | Content::SetName(_)))
+    };
+    Slot::message_time(encoded).is_some() || decode(encoded).is_ok_and(names_member)
 }
 
 impl View {

@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use guildhall_protocol::limits::MISSING_RANGES_MAX;
 use guildhall_protocol::{
     Amendment, Chain, Content, Contest, Entrustment, GroupId, PublicKey, Record, Salt, SecretKey,
     Signed, StreamId, Time,
@@ -232,10 +233,12 @@ impl View {
         for (stream, loss) in slots {
             let format = sequencer.group.streams[&stream].state().settings.format;
             sequencer.author(stream, loss, None).expect("every stream is in an earlier tenure");
-            if let Some(ranges) = missing.get(&stream).cloned()
-                && let Err(refusal) = sequencer.author(stream, Content::Missing { ranges }, None)
-            {
-                tracing::error!(group = %id.group, %refusal, "cannot purge the missing texts");
+            let lists =
+                missing.get(&stream).into_iter().flat_map(|it| it.chunks(MISSING_RANGES_MAX));
+            for ranges in lists.map(Vec::from) {
+                if let Err(refusal) = sequencer.author(stream, Content::Missing { ranges }, None) {
+                    tracing::error!(group = %id.group, %refusal, "cannot purge the missing texts");
+                }
             }
             if format < guildhall_protocol::FORMAT_3 {
                 sequencer.after_upgrade(stream);

@@ -76,10 +76,13 @@ impl Content {
 }
 
 impl Settings {
-    /// Whether `index` follows one of their loss slots, and ascending `ranges` lie before that.
-    pub(crate) fn admit_missing(&self, ranges: &[Positions], index: u64) -> bool {
-        let lost = self.losses.iter().find(|lost| self.jumps.index_of(**lost) + 1 == index);
-        lost.zip(ranges.last()).is_some_and(|(lost, last)| last.end <= *lost)
+    /// Whether `index` follows one of their loss slots, and ascending `ranges` lie before that. Other lists
+    /// may come between, if the stream has room for them to be full before the first range.
+    pub fn admit_missing(&self, ranges: &[Positions], index: u64) -> bool {
+        let Some((first, last)) = ranges.first().zip(ranges.last()) else { return false };
+        let lists = self.jumps.index_of(first.start) / crate::limits::MISSING_RANGES_MAX as u64;
+        let follows = |slot: u64| slot < index && index - slot - 1 <= lists;
+        self.losses.iter().any(|lost| last.end <= *lost && follows(self.jumps.index_of(*lost)))
     }
 }
 

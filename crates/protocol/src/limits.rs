@@ -32,7 +32,7 @@ pub const KEYS_MAX: usize = 128;
 pub const KEYS_BYTES_MAX: usize = 8 << 10;
 /// Ranges in one purge.
 pub const PURGE_RANGES_MAX: usize = 256;
-/// Ranges in the list of the texts that are [missing](crate::Content::Missing) after a loss.
+/// Ranges in one list of the texts that are [missing](crate::Content::Missing) after a loss.
 pub const MISSING_RANGES_MAX: usize = 2048;
 /// In a [guarded](crate::Rules::guarded) stream, positions in one purge by a moderator. Also in all
 /// of their purges of one day that begin before what is [recent](RECENT_S), or take a senior's text.

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Jumps, Positions, ReplayError, Slot};
 
-/// For each purge still to come, the runs of slots that name it. Cloning is cheap.
+/// For each purge still to come, the runs of slots that name it, in order and apart. Cloning is cheap.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(from = "Runs", into = "Runs")]
 pub struct Owed(Runs, usize);
@@ -14,8 +14,11 @@ type Runs = OrdMap<u64, Vector<Positions>>;
 
 impl From<Runs> for Owed {
     fn from(runs: Runs) -> Self {
-        let count = runs.values().map(Vector::len).sum();
-        Self(runs, count)
+        let mut owed = Self::default();
+        for (purge, runs) in runs {
+            runs.into_iter().for_each(|run| owed.expect(run, purge));
+        }
+        owed
     }
 }
 
@@ -23,6 +26,11 @@ impl From<Owed> for Runs {
     fn from(owed: Owed) -> Self {
         owed.0
     }
+}
+
+/// The place of the first run that ends at `position` or later.
+fn first_reaching(runs: &Vector<Positions>, position: u64) -> usize {
+    runs.binary_search_by_key(&position, |run| run.end).unwrap_or_else(|at| at)
 }
 
 impl Owed {
@@ -63,15 +71,16 @@ impl Owed {
     }
 
     /// Notes that the commit at `purge`, which is still to be read, must purge `positions`.
-    pub fn expect(&mut self, positions: Positions, purge: u64) {
+    pub fn expect(&mut self, mut positions: Positions, purge: u64) {
         let runs = self.0.entry(purge).or_default();
-        match runs.back_mut() {
-            Some(run) if run.end == positions.start => run.end = positions.end,
-            _ => {
-                runs.push_back(positions);
-                self.1 += 1;
-            }
+        let at = first_reaching(runs, positions.start);
+        while runs.get(at).is_some_and(|run| run.start <= positions.end) {
+            let run = runs.remove(at);
+            positions = run.start.min(positions.start)..run.end.max(positions.end);
+            self.1 -= 1;
         }
+        runs.insert(at, positions);
+        self.1 += 1;
     }
 
     /// The runs that await a purge at `position` or later.
@@ -81,9 +90,8 @@ impl Owed {
 
     /// The first position from `start` on that `purge` is not yet expected to take.
     pub fn first_unexpected(&self, start: u64, purge: u64) -> u64 {
-        let mut runs = Vec::from_iter(self.0.get(&purge).into_iter().flatten());
-        runs.sort_unstable_by_key(|run| run.start);
-        runs.into_iter().fold(start, |at, run| if run.contains(&at) { run.end } else { at })
+        let run = self.0.get(&purge).and_then(|runs| runs.get(first_reaching(runs, start)));
+        run.filter(|run| run.start <= start).map_or(start, |run| run.end)
     }
 
     /// Whether a purge is awaited at one of `positions`. If not, messages there need not be read.
@@ -102,6 +110,14 @@ impl Owed {
 mod tests {
     use super::*;
     use crate::{Content, Entry, GroupId, SecretKey, StreamId};
+
+    #[test]
+    fn runs_that_meet_are_joined_in_whatever_order_they_come() {
+        let mut owed = Owed::default();
+        [20..22, 1..3, 9..10, 5..7, 3..4, 6..15].into_iter().for_each(|run| owed.expect(run, 99));
+        assert_eq!((Vec::from_iter(owed.beyond(0)), owed.runs()), (vec![1..4, 5..15, 20..22], 3));
+        assert_eq!([0, 1, 4, 14, 22].map(|at| owed.first_unexpected(at, 99)), [0, 4, 4, 15, 22]);
+    }
 
     #[test]
     fn a_purge_settles_a_run_of_any_length_at_once() {

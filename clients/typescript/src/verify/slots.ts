@@ -78,8 +78,14 @@ export function checkExpiry({ entry }: Linked, settings: Settings): void {
 /** Refuses a list of missing texts that does not follow a loss of `settings`, which are no earlier. */
 export function checkMissing({ entry, index }: Linked, { losses, jumps }: Settings): void {
   if (entry?.content.kind !== "Missing") return;
-  const lost = losses.find((lost) => indexOf(jumps, lost) + 1n === index);
-  check(lost !== undefined && entry.content.ranges.every(({ end }) => end <= lost), "Entry");
+  const { ranges } = entry.content;
+  // Other lists may come between, if the stream has room for them to be full before the first range.
+  const lists = indexOf(jumps, ranges[0]?.start ?? 0n) / BigInt(LIMITS.missingRanges);
+  const follows = (slot: bigint) => slot < index && index - slot - 1n <= lists;
+  check(
+    losses.some((lost) => ranges.every(({ end }) => end <= lost) && follows(indexOf(jumps, lost))),
+    "Entry",
+  );
 }
 
 /** Links the slots of one frame. Their authors' signatures, the costly part, wait for `finish`. */

@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 use guildhall_machine::history::Reader;
 use guildhall_machine::{Command, FORETOLD_MAX, Foretold, Group, Halt, Known, TenureId};
-use guildhall_protocol::limits::MISSING_RANGES_MAX;
 use guildhall_protocol::{
     Chain, ChainPart, Contest, Hash, Head, Order, Positions, PublicKey, Signed, StreamId, Tagged,
     Time,
@@ -314,11 +313,8 @@ impl LocalTenure {
                     return Ok(PeerFrame::No);
                 }
                 let purged = answer.insert(reader.purged_by(commits, head.position + 1)?);
-                purged.truncate(MISSING_RANGES_MAX);
                 let stripped = reader.stripped_in(purged, SEARCHED_MAX)?;
-                names.extend(
-                    stripped.into_iter().take(MISSING_RANGES_MAX).map(|it| (head.stream, it)),
-                );
+                names.extend(stripped.into_iter().map(|it| (head.stream, it)));
             }
             Ok(PeerFrame::Purged { time, ranges, names, lacking })
         };

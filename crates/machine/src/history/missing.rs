@@ -37,10 +37,14 @@ impl Search {
         reader: &Reader<'_>,
         numbering: &Numbering,
     ) -> Result<Vec<Positions>, ReadError> {
-        let mut texts = Vec::new();
+        let (stream, mut texts) = (reader.stream, Vec::new());
+        // The loss lists those messages in any case, and exactly.
+        let is_owed = |at: u64| stream.owed.first_unexpected(at, stream.size()) > at;
         for &block in &self.suspects {
-            let text = |at| (numbering.position(Index(at)), reader.stream.state().has_text_at(at));
-            texts.extend(reader.missing_in(block)?.into_iter().map(text));
+            let slots = reader.missing_in(block)?.into_iter();
+            let slots = slots.map(|at| (at, stream.state().has_text_at(at)));
+            let unowed = slots.filter(|(at, has_name)| *has_name || !is_owed(*at));
+            texts.extend(unowed.map(|(at, has_name)| (numbering.position(Index(at)), has_name)));
         }
         Ok(ranges(&texts, MISSING_RANGES_MAX))
     }

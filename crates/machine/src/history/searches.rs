@@ -56,11 +56,13 @@ impl Reader<'_> {
     /// Where it may lack texts that nobody has purged: those that its losses list, and damaged ones.
     pub fn lacking(&self) -> Result<Vec<Positions>, ReadError> {
         let mut ranges = Vec::from_iter(self.damaged());
-        let after_losses = self.stream.state().settings.loss_slots().map(|it| it + 1);
-        for index in after_losses.filter(|it| *it < self.stream.size()) {
-            if let Some(Entry { content: missing @ Content::Missing { .. }, .. }) =
-                self.slot(index)?.entry()
-            {
+        for loss in self.stream.state().settings.loss_slots() {
+            for index in loss + 1..self.stream.size() {
+                let slot = self.slot(index)?;
+                let Some(Entry { content: missing @ Content::Missing { .. }, .. }) = slot.entry()
+                else {
+                    break;
+                };
                 ranges.extend_from_slice(&missing.purged(self.stream.jumps()));
             }
         }
@@ -122,8 +124,8 @@ impl Reader<'_> {
             for (index, slot) in others.filter_map(|(at, it)| Some((at, decode::<Slot>(it).ok()?)))
             {
                 let content = slot.entry().map(|it| &it.content);
-                if matches!(content, Some(Content::Missing { .. }))
-                    && self.stream.state().settings.loss_slots().any(|it| it + 1 == index)
+                if let Some(Content::Missing { ranges }) = content
+                    && self.stream.state().settings.admit_missing(ranges, index)
                 {
                     continue;
                 }

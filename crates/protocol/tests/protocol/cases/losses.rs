@@ -126,6 +126,14 @@ pub(super) fn add(cases: &mut Cases) {
     let mut lacking = reopen(early());
     lacking.post("tenure 3", missing(14..15));
     cases.honest("loss: with a text that the copy lacks", lacking.newest(5));
+    let mut long = early();
+    (0..2040).for_each(|_| _ = long.post("ada", message("filler")));
+    let mut long = reopen(long);
+    long.post("tenure 3", missing(14..15));
+    let early_list = forced(long.clone(), "tenure 3", missing(2047..2048)).newest(1);
+    cases.signed("Entry", "loss: a second list where the first cannot be full", early_list);
+    long.post("tenure 3", missing(2048..2049));
+    cases.honest("loss: with two lists of texts that the copy lacks", long.newest(3));
     for (lie, name, group, author, range) in misplaced_lists() {
         cases.signed(lie, name, forced(group, author, missing(range)).newest(1));
     }

@@ -328,3 +328,34 @@ fn a_handoff_to_a_standby_that_has_not_heard_of_a_loss_leaves_it_its_newer_copy(
         assert!(holds(standby, "AFTER THE BACKUP"), "the last copy of a commit is erased");
     });
 }
+
+#[test]
+fn a_stopped_copy_erases_more_purged_ranges_than_one_commit_can_list_and_can_still_go_on() {
+    lift_quotas();
+    run(async {
+        let it = Guarded::new().await;
+        let (scene, site, owner) = (&it.scene, &it.scene.first, &it.scene.owner);
+        let mut regretted = Vec::new();
+        for _ in 0..17 {
+            let mut entries = Vec::new();
+            for body in ["REGRETTED", "kept"].repeat(128) {
+                entries.push(owner.sign(scene.stream, text(body)).await.unwrap());
+            }
+            let verdicts = owner.submit(entries).await.unwrap();
+            let positions = verdicts.results().iter().step_by(2).map(|it| it.unwrap().position());
+            regretted.push(Vec::from_iter(positions.map(|at| at..at + 1)));
+        }
+        rescue_leaving_a_copy(&it).await;
+        for ranges in regretted {
+            owner.purge(scene.stream, ranges).await.unwrap();
+        }
+        sleep(seconds(120)).await;
+        assert!(!holds(site, "REGRETTED"), "the stopped copy keeps purged texts");
+        it.standby.crash_all();
+        owner.reopen(Some(&site.hint())).await.unwrap();
+        let texts = texts(&history(&it.member.group, scene.stream).await);
+        assert_eq!(texts.iter().filter(|it| *it == "kept").count(), 17 * 128);
+        let _third = scene.hand_off("third").await;
+        scene.audit().await;
+    });
+}
