@@ -1,12 +1,15 @@
 # K1452: a crash ends the hold for a forgotten handoff
 
-**Open.** Found with [K1451](K1451-an-interrupted-hold-is-forgotten.md) by a model, on simulated time.
+**Fixed.** Found with [K1451](K1451-an-interrupted-hold-is-forgotten.md) by a model, on simulated time.
 
-The replica that was shown the chain dies after the log has filed it, and before the hold. The other groups are served until a witness shows a tick, or a successor another chain.
+The replica that was shown the chain died after the log had filed it, and before the hold. The other groups were served until a witness showed a tick, or a successor another chain.
 
-| Option, none of them built | Verdict |
+| Option | Verdict |
 |---|---|
 | Hold first, and file afterwards | One slow log would keep the group that is known to have gone in service on two replicas. |
-| File a mark with the chain, on which any leader holds | It looks right, but changes what is stored. |
+| A mark that is cleared once all logs are held | A crash before the clearing would hold groups again that have been reopened. |
+| **Each log counts its alarms** | Built. One command files the chain, holds that log and raises its count. Any replica holds a log whose count is behind another's, and a start does so before it serves. |
 
-**Test.** The expected failure `the_hold_for_a_forgotten_handoff_outlasts_the_replica_that_was_told` is in `one_history/rollback_signs.rs`.
+The log itself now decides whether the handoff is forgotten. That replaced a confirmed read, and a retry that guessed whether the groups had been reopened meanwhile.
+
+**Test.** `the_hold_for_a_forgotten_handoff_outlasts_the_replica_that_was_told`, which was the expected failure.

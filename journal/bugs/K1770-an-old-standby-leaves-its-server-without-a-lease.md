@@ -1,9 +1,18 @@
-# K1770: a standby of 0.6.0 leaves its upgraded server without a lease
+# K1770: a standby of 0.6.0 left its upgraded server without a lease
 
-**Open.** Found by a tester, a model, on real processes. Only the group's server is upgraded, and then cut off. The standby rescues by 0.6.0's rules after 12 s, and the old server still gives a receipt, which is lost. With all at 0.6.0 it stops.
+**Fixed: the server stops as it did under 0.6.0.** Found by a tester, a model, on real processes. Only the group's server is upgraded, and then cut off. The standby rescues by 0.6.0's rules after 12 s, and the old server still gave a receipt, which was lost.
 
-**Cause.** A server needs no lease until its standby has stored a witness, and one that speaks another wire version never does.
+**Cause.** A server needed no lease until its standby had stored a witness, and one that speaks another wire version never does.
 
-**Until it is fixed,** upgrade both together, and stop the old server before a rescue in between.
+| Option | Verdict |
+|---|---|
+| Sign nothing until the standby has been upgraded | The only one that is wholly safe. But another operator's delay would stop the group, and groups of 0.6.0 must go on. |
+| Rely on the witness from the start | Its row has no say until it has heard the standby, so a dead standby would stop the group. |
+| Ask the standby for the chain in its own version | A second wire to keep, and a call for each group. A cut with the witness on the server's side would still fork. Not built. |
+| **A lookout** | Until the standby has answered by these rules, the server signs only within 10 s of reaching it or the third server. A refusal of the version counts, as it did under 0.6.0. |
 
-**Expected failure.** `a_server_whose_standby_speaks_another_version_stops_when_it_is_cut_off`. It shows the missing lease. The rescue itself needs the old program.
+The lookout only adds a condition to signing, and no rescue rests on it.
+
+**What stays.** A standby of 0.6.0 asks for nobody's word. If it rescues while the upgraded server still reaches it or the lookout, the two cannot tell each other, and the group forks until they can. That is a rescue with `--risk-fork` under another name, and the manual says so. It ends with the standby's upgrade.
+
+**Tests.** `in_each_order_of_upgrades_a_group_goes_on_and_its_server_stops_once_it_is_cut_off`, which grew from the expected failure, and `a_standby_rescues_from_no_server_of_another_release…`. `starts::a_witness_that_speaks_another_version_stops_no_group` has its standby back.

@@ -129,3 +129,7 @@ By the tester of the handoff's fourth fixes, a model, from reading. Nothing was 
 But the argument needs a handoff that the owner has made final. Today an order is enough, and she is told that it failed and that nothing was lost.
 If her last signature were the point of no return, as the section before proposes, an order that failed would give no branch, and each branch would have a declared loss that she and the members see.
 That costs a new record, and an owner who stays to the end. The expected failure should stay.
+
+## Beside two of three
+
+Leases do not touch it, since they bind only honest servers. **It is none of that design's three limits, and stays open.** The honest half, a source that is rolled back, is closed where the source names a witness, and is the third limit otherwise.

@@ -63,3 +63,10 @@ A second reader, a model, tried to refute that. **It stands for a successor that
 
 That a source's word stands for 10 s, or 10 minutes through a home, had stood among the limits that no design closes. It is a price: a word that is newer than the request would cost each join a handshake with each hint, which doubles its wait.
 So it is open. The expected failure is `a_hint_that_was_asked_just_before_a_handoff_is_asked_again`, in `one_history/unheard.rs`.
+
+## With a named witness
+
+**For honest servers, what is left is the third limit of [two of three](../decisions/two-of-three.md):** a copy of all disks, under a server that has nobody to ask. A server that names a witness records a tick after each release, and now goes on ticking when it has no group left, so a witness that was down then still gets one.
+Its disks from before the handoff then show at the next start, whoever else is cut off. `a_source_that_goes_back_to_just_before_its_handoff_is_told_so_by_its_witness` is the test.
+
+The age of a hint's word matters only beside a former server that signs: a liar, one under that limit, or one that a person has risked. It stays a price that the manual states, with its expected failure.

@@ -1,6 +1,6 @@
 # K68: Nobody serves a released group while source and target cannot talk
 
-**Fixed** wherever the owner, [a member or a home](#members-and-homes-carry) reaches both servers. Found by a model that read the journal and the manual.
+**Fixed** wherever the owner, [a member, a home](#members-and-homes-carry) or [a newcomer](#newcomers-and-pings) reaches both servers. Found by a model that read the journal and the manual.
 
 ## How it showed
 
@@ -160,4 +160,10 @@ A client asks for one when a tenure that has never answered it is unavailable. T
 
 **Tests.** `one_history/carriers.rs`. Those of a member and of a home failed first.
 
-**Expected failures.** `known/parted_handoffs.rs` has the newcomer, and the link that passes only pings. Where nobody reaches both servers [no fix exists](#why-the-two-servers-cannot-end-it).
+## Newcomers and pings
+
+A newcomer now carries by the key of a live invite. To let anyone carry would have been less code, but each parcel is 640 KiB, and the group's id is no secret. The holder of a pass has no invite's key, and so waits for another carrier.
+
+A target that has answered pings for 60 s and has not begun counts as silent. The slowest seals that were measured take 28 s, so parcels still compete with none of those. Asking the replica that sends the seals whether they move would need no time limit, but a new call between replicas.
+
+The two expected failures now pass, in `one_history/carriers.rs`. Where nobody reaches both servers [no fix exists](#why-the-two-servers-cannot-end-it).

@@ -19,7 +19,7 @@ The authority, the standby and one witness. The authority signs under a lease fr
 | A server that names no witness | Takes one home for each group, the owner's first, and passes over one that is silent for 30 s | None: groups of 0.6.0 would lose their lease at the upgrade, and each rescue would need the flag. |
 | A rescue while the old server answers | Its own word, so the rescue takes no 12 s and no witness | Showing it the record first, which cannot be cancelled |
 | A rescue whose call dies | Is cancelled after 30 s, and a second more for each 50 groups | Finishing it: the old server may have served for a day meanwhile. Two minutes, which I had first: the simulation found a group stopped that long. |
-| A rescue signed ahead | The owner's ordinary order, kept by the standby. Her next record ends it. | A provision in the chain: a new kind of weak record for every reader. |
+| A rescue signed ahead | [A lasting order](one-way-to-go-on.md), kept by the standby. At first it was her ordinary one, which her next record ended in silence. | A provision in the chain: a new kind of weak record for every reader. |
 
 It replaced `reopening.rs`, `lease_end.rs`, `outage.rs`, the vouches' part in leases, and the guessing whether an outage lasts. Only a server's reopening of its own group is still stored and shown before it begins.
 
@@ -39,9 +39,11 @@ One thing that the first model did not need: its restored server hears the other
 - A two-server federation now needs `--risk-fork` to rescue from a dead server. It needed the standby's operator before.
 - A standby that dies in the middle of a rescue, after the word, stops the group until it returns or the owner overrides.
 - A handoff's target that reaches neither the standby nor the witness does not serve.
-- `group reopen --server` at a handoff's target no longer waits for the source's lease. It was never fenced in a group with no standby. With one, the source now stops a lease after the standby has heard.
+- `group reopen --server` at a handoff's target needs `--risk-fork`, and so does a rescue from a restored server with no witness.
 - Homes hear of a rescue when it serves, and not 12 s before.
-- While only the authority has been upgraded, a standby of 0.6.0 rescues by its old rules, and the authority has no lease. A tester, a model, showed a lost receipt so (K1770). 0.6.0 had the same gap beside any other release.
+- While only the authority has been upgraded, a standby of 0.6.0 rescues by its old rules, and the authority stops only when it is cut off (K1770). 0.6.0 had the same gap beside any other release.
+
+The design has three limits. A lease needs clocks that run. A standby or a witness may go back unnoticed. And a copy of all disks, under a server that has nobody to ask, looks like a plain restart.
 
 ## Measured
 

@@ -131,6 +131,18 @@ describe("each on servers of its own", { concurrency: 3 }, () => {
     await assertWhole();
   });
 
+  test("a newcomer carries the end of a handoff whose owner has given up", LIMIT, async (context) => {
+    const { group, transport, source, to, released } = await scene(context);
+    const link = await group.invite();
+    await Promise.all([assert.rejects(group.moveTo(to), /HandoffUnknown|PartlyDone/), released().then(source.kill)]);
+    await source.start();
+    // The source first calls the target in vain.
+    await sleep(8000);
+    const joined = await new Client({ key: new SecretKey(), transport }).join(link);
+    joined.session.close();
+    assert.equal(joined.group.chain?.current.server, to.server);
+  });
+
   test("a member follows one backup through reopenings that draw lower numbers", LIMIT, async (context) => {
     const { transport, source, from } = await scene(context);
     const group = await new Client({ key: new SecretKey(), transport }).found(from, "Unwitnessed");
@@ -151,7 +163,7 @@ describe("each on servers of its own", { concurrency: 3 }, () => {
         .then(source.kill)
         .then(() => servers.setGate(() => {})),
     ]);
-    const tenure = await group.reopen(to);
+    const tenure = await group.reopenRiskingFork(to);
     assert.ok(tenure.server === to.server && tenure.copied !== null);
     await member.sendText(hidden, "after");
     const texts = await textsIn(member, hidden);
@@ -190,7 +202,7 @@ describe("each on servers of its own", { concurrency: 3 }, () => {
       `a new owner settles a rescue that raced her, and ${keepsRescue ? "keeps" : "leaves"} it`,
       LIMIT,
       async (t) => {
-        const { owner, group, member, heir, hidden, source, target, hearth, from, to } = await scene(t);
+        const { owner, group, member, heir, hidden, transport, source, target, hearth, from, to } = await scene(t);
         await group.setStandby(to);
         while ((await group.standby())?.lagS === null) await sleep(100);
         const phone = owner.restore(group.save());
@@ -202,6 +214,7 @@ describe("each on servers of its own", { concurrency: 3 }, () => {
         await assert.rejects(group.rescue(to), { name: "Stopped" });
         await group.rescueRiskingFork(to);
         await group.sendText(group.id, "rescued");
+        const link = await group.invite();
         await Promise.all([source.start(), hearth.start()]);
         while (!(await target.isIn("disputed"))) await sleep(100);
 
@@ -215,8 +228,12 @@ describe("each on servers of its own", { concurrency: 3 }, () => {
         const tenure = await member.settle(kept);
         assert.deepEqual([tenure.server, tenure.owner, await member.settle(kept)], [kept.server, heir, tenure]);
         await Promise.all([group.snapshot(), member.snapshot()]);
-        assert.deepEqual([group.lost().length, member.lost().length], keepsRescue ? [0, 1] : [1, 0]);
+        assert.deepEqual([group.lost().length, member.lost().length], keepsRescue ? [0, 1] : [2, 0]);
         assert.deepEqual(await textsIn(member, group.id), keepsRescue ? ["rescued"] : []);
+        // K1032: the link leads to the group even if its branch has lost, and its invite with that.
+        const joining = new Client({ key: new SecretKey(), transport }).join(link);
+        if (keepsRescue) (await joining).session.close();
+        else await assert.rejects(joining, { name: "Refused" });
       },
     );
   }
@@ -228,6 +245,9 @@ describe("each on servers of its own", { concurrency: 3 }, () => {
     await group.setStandby(standby);
     while ((await group.standby(standby))?.lagS === null) await sleep(100);
     while ((await group.standby(standby))?.witness === null) await sleep(100);
+    await group.signRescueAhead(standby);
+    await group.setStandingOrder(false);
+    assert.equal((await group.standby(standby))?.isSignedAhead, true);
     await source.kill();
     assert.equal((await group.rescue(standby)).server, to.server);
     assert.deepEqual(await textsIn(member, hidden), ["before"]);

@@ -163,4 +163,5 @@ pub struct Start {
     pub is_recorded: watch::Sender<bool>,
     /// The witness whose answer was last awaited in vain.
     pub silent: Mutex<Option<Hint>>,
+    pub first_request: OnceLock<Instant>,
 }

@@ -34,6 +34,7 @@ impl Authority {
             self.replica.spawn(crate::key_logs::tell_former_homes(self.clone()));
             self.replica.spawn(crate::key_logs::keep_leaving(self.clone()));
             self.replica.spawn(crate::polling::poll_witnesses(self.clone()));
+            self.replica.spawn(guildhall_replica::watch_alarms(self.replica.clone()));
             self.replica.spawn(crate::runs::record_start(self.clone()));
         }
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use guildhall_flow::LEASE;
 use guildhall_host::Host;
-use guildhall_protocol::{GroupId, Hint};
+use guildhall_protocol::{GroupId, Hint, Time};
 use guildhall_replica::lease_round::{Role, Subject};
 use guildhall_tenure::lease::{Exchange, Heard, LeaseId, Party, Question};
 use parking_lot::RwLock;
@@ -22,6 +22,8 @@ pub struct Line {
     pub replied: Option<Moment>,
     /// Whether one has failed since.
     pub is_failing: bool,
+    /// The other server's, in its last reply.
+    pub time: Option<Time>,
     pub wake: Arc<Notify>,
 }
 

@@ -46,7 +46,6 @@ mod showing;
 mod snapshot;
 mod stapling;
 mod start_wait;
-mod stored_loss;
 mod submit;
 mod trunks;
 mod under_way;

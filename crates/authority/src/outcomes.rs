@@ -32,8 +32,6 @@ pub enum Reopening {
     OneReplica,
     /// A disk does not give some of its history, or no fellow has said yet whether it has that.
     Unreadable,
-    /// Its owner's order may be from an outage that is over, so it is used only for a group that is named.
-    OldOrder,
     /// Neither its server nor its `witness`, if it has one, has promised that that server stops signing.
     Unfenced { witness: Option<PublicKey> },
 }

@@ -11,13 +11,13 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use guildhall_flow::{RETRY_MAX, SWEEP_PERIOD, UPKEEP_PERIOD, WAIT_LIMIT};
 use guildhall_host::Lane;
-use guildhall_machine::{Command, Group, Outcome, Witnesses, process_of};
+use guildhall_machine::{Command, Group, Outcome, View, Witnesses, process_of};
 use guildhall_protocol::limits::WITNESSED_RUNS_MAX;
 use guildhall_protocol::{Hint, Problem, PublicKey, Signed, Tick};
 use guildhall_replica::peer::{PeerFrame, PeerRequest, ReplicaRequest, ask_replica};
-use guildhall_replica::{Answer, Load, bad_request};
+use guildhall_replica::{Answer, Load, bad_request, spread_alarm};
 use guildhall_tenure::runs::{Event, Recording, Step};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::Authority;
 use crate::peers::Peer;
@@ -27,9 +27,13 @@ use crate::rollback::{WITNESS_WAIT, hold_if_lost, mark_earlier_hold, signed_tick
 pub async fn record_start(authority: Arc<Authority>) {
     let (replica, start) = (&authority.replica, &authority.start);
     join_all(replica.shards.iter().map(|shard| shard.until_confirmed())).await;
-    // A server with no group has nothing to sign twice.
-    let has_groups = replica.shards.iter().any(|shard| !shard.view().groups.is_empty());
-    if !has_groups || !authority.has_run_witnesses() {
+    while spread_alarm(replica).await.is_err() {
+        sleep(RETRY_MAX).await;
+    }
+    // A server with no group and no row has nothing to sign twice, and no word to break.
+    let has_any = |view: &View| !view.groups.is_empty() || view.leases.has_words();
+    if !replica.shards.iter().any(|shard| has_any(&shard.view())) || !authority.has_run_witnesses()
+    {
         start.is_recorded.send_replace(true);
         return;
     }
@@ -58,7 +62,7 @@ pub async fn record_start(authority: Arc<Authority>) {
 }
 
 /// Commits and records the ticks of a new `run`, for as long as the server serves a group and has a witness,
-/// or is a standby. A copy of it that is held, and has not been fed since, signs none, or the server itself
+/// is a standby, or is a witness that has one. A copy of it that is held, and has not been fed since, signs none, or the server itself
 /// would take them for its own.
 pub async fn keep_ticking(authority: &Authority, run: &OnceLock<u64>) {
     let replica = &authority.replica;
@@ -72,7 +76,14 @@ pub async fn keep_ticking(authority: &Authority, run: &OnceLock<u64>) {
         sleep(RETRY_MAX).await;
     }
     loop {
-        if replica.shards.iter().any(|it| it.view().groups.values().any(|it| is_witnessed(it))) {
+        // What a held server signs could be a mere copy's, unless others still call it.
+        let first = replica.shards[0].view();
+        let has_runs =
+            authority.has_run_witnesses() && (first.ticks.has_begun() || first.leases.has_words());
+        drop(first);
+        if has_runs
+            || replica.shards.iter().any(|it| it.view().groups.values().any(|it| is_witnessed(it)))
+        {
             let run = *run.get_or_init(|| replica.host.random.below(u64::MAX));
             let last = || replica.shards[0].view().ticks.last(own, run);
             let before = last();
@@ -129,8 +140,8 @@ impl Authority {
         Some(())
     }
 
-    /// Has the witness store a tick from after a handoff's release, so that disks from before it show.
-    pub(crate) fn record_release(self: &Arc<Self>) {
+    /// Has the witness store a tick from after a release, a word or a loss, so that disks from before that show.
+    pub(crate) fn record_now(self: &Arc<Self>) {
         let (authority, process) = (self.clone(), process_of(&self.replica.shards[0].state.salt()));
         if self.has_run_witnesses() {
             let run = u64::from_le_bytes(process);
@@ -191,14 +202,22 @@ impl Authority {
         *self.start.is_recorded.borrow()
     }
 
+    /// Whether no witness may yet show that this replica's disks have gone back.
+    pub(crate) fn has_say(&self) -> bool {
+        self.has_started() || !self.has_run_witnesses()
+    }
+
     /// Ends the request unless this replica's start is recorded, or soon is.
     pub(crate) async fn check_recorded(&self) -> Answer<()> {
-        if self.has_started() || !self.has_run_witnesses() {
+        if self.has_started() {
             return Ok(());
         }
+        // With no witness only the other logs are awaited, for an alarm, and none of them for long.
+        let (is_needed, now) = (self.has_run_witnesses(), Instant::now());
+        let since = if is_needed { now } else { *self.start.first_request.get_or_init(|| now) };
         let mut recorded = self.start.is_recorded.subscribe();
-        let wait = timeout(WITNESS_WAIT, recorded.wait_for(|it| *it)).await;
-        wait.map(drop).map_err(|_| Problem::Unavailable.into())
+        let wait = timeout_at(since + WITNESS_WAIT, recorded.wait_for(|it| *it)).await;
+        if wait.is_err() && is_needed { Err(Problem::Unavailable.into()) } else { Ok(()) }
     }
 
     /// The witness without whose answer this replica serves no group.

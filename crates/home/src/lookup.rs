@@ -23,7 +23,12 @@ impl Home {
                 confirmed?;
             }
         }
-        self.chain_frame(group, had, last)
+        // Whoever has no record and names one has it from a link.
+        let known = self.base.directory.known(group).filter(|_| had == 0);
+        match known.as_ref().zip(last).and_then(|(known, last)| known.beaten_with(last)) {
+            Some(beaten) => Ok(Frame::Chain(beaten.part(0, None))),
+            None => self.chain_frame(group, had, last),
+        }
     }
 
     fn chain_frame(&self, group: GroupId, had: u32, last: Option<Hash>) -> Answer<Frame> {

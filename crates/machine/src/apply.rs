@@ -63,20 +63,25 @@ impl View {
                 is_due.then(|| self.witnesses = new).map(|()| Outcome::Done)
             }
             Command::WentBack { since, shown } => Some(self.went_back(since, shown, changes)),
+            Command::Alarm { count, shown } => Some(self.alarm(count, shown, changes)),
             Command::Learn(known) => Some(self.learn(known, changes)),
             Command::ChangeBranch { known, left } => self.change_branch(known, left, changes),
             Command::Reopen { known, key, salt } => {
-                self.reopen(known, (key, salt), <_>::default(), changes)
+                self.reopen(known, (key, salt), <_>::default(), false, changes)
             }
-            Command::Rescue { attempt, known, .. }
+            Command::Rescue { attempt: Some(attempt), known, .. }
                 if !self.is_rescuing(known.chain.group(), attempt) =>
             {
                 None
             }
-            Command::DeclareLoss { known, key, salt, missing, keys }
-            | Command::Rescue { known, key, salt, missing, keys, .. } => {
+            Command::DeclareLoss { known, key, salt, missing, keys } => {
                 let group = known.chain.group();
-                let outcome = self.reopen(known, (key, salt), missing, changes);
+                let outcome = self.reopen(known, (key, salt), missing, false, changes);
+                outcome.inspect(|_| self.after_loss(group, keys, salt, changes))
+            }
+            Command::Rescue { is_time_agreed, known, key, salt, missing, keys, .. } => {
+                let group = known.chain.group();
+                let outcome = self.reopen(known, (key, salt), missing, is_time_agreed, changes);
                 outcome.inspect(|_| self.after_loss(group, keys, salt, changes))
             }
             Command::Leases { branch, steps } => {

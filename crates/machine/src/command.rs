@@ -191,6 +191,12 @@ pub enum Command {
         old: crate::Witnesses,
         new: crate::Witnesses,
     },
+    /// Holds the log's groups for the forgotten handoff of this number, unless it has been held for that.
+    /// With a chain that is `shown` it files that, and holds them only if it still has such a handoff.
+    Alarm {
+        count: u64,
+        shown: Option<Known>,
+    },
     /// Changes rows of leases. `branch` is that of the log's history, which a restore draws anew.
     Leases {
         branch: u64,
@@ -198,7 +204,10 @@ pub enum Command {
     },
     /// [`Self::DeclareLoss`], by a standby, unless its `attempt` has been cancelled.
     Rescue {
-        attempt: guildhall_tenure::lease::Attempt,
+        /// None if the standby had no say, and a person took the risk.
+        attempt: Option<guildhall_tenure::lease::Attempt>,
+        /// If so, a group whose time is behind the log's takes that.
+        is_time_agreed: bool,
         known: Known,
         key: SecretKey,
         salt: Salt,

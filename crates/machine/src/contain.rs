@@ -102,6 +102,7 @@ impl Command {
             | ListWitnesses { .. }
             | Beat(_)
             | Leases { .. }
+            | Alarm { .. }
             | Witnessed(_)
             | WentBack { .. }
             | Admin(_)

@@ -78,6 +78,15 @@ impl Dating {
         (self.began, self.lead_s) = (earliest, self.lead_s - signed(behind_s));
     }
 
+    /// A group that is behind takes the log's time `now`, as it would in a handoff. Its commits keep their age.
+    pub(super) fn catch_up(&mut self, now: Time) {
+        if self.lead_s(now) < 0 {
+            let by_s = self.lead_s.unsigned_abs();
+            self.inherited.push(Misdated { start: 0, end: now, by_s });
+            self.lead_s = 0;
+        }
+    }
+
     /// How far the group's time is ahead when the log's is `time`.
     pub fn lead_s(&self, time: Time) -> i32 {
         let closed_s = signed(time.saturating_sub(self.began) / SLEW);

@@ -24,6 +24,8 @@ pub struct Known {
     pub order: Option<FiledOrder>,
     /// Branches that neither win nor lose against `chain`. Each is only a chain and a card.
     pub rivals: Vec<Known>,
+    /// The latest branches that were filed here and have lost. Links that were made there name their records.
+    pub beaten: Vec<Arc<Chain>>,
 }
 
 impl Known {
@@ -105,6 +107,7 @@ impl Known {
             rival_loss,
             order,
             rivals: self.rivals.clone(),
+            beaten: self.beaten.clone(),
         })
     }
 
@@ -126,7 +129,8 @@ struct Stored {
 }
 
 impl From<Known> for Stored {
-    fn from(Known { chain, card, rival_loss, order, rivals }: Known) -> Self {
+    fn from(Known { chain, card, rival_loss, order, mut rivals, beaten }: Known) -> Self {
+        rivals.extend(beaten.into_iter().map(Known::from));
         let rivals = Some(rivals).filter(|it| !it.is_empty());
         let has_more = rival_loss > 0 || order.is_some() || rivals.is_some();
         let added = has_more.then(|| (rival_loss, Ending::new(order, rivals)));
@@ -139,13 +143,23 @@ impl From<Stored> for Known {
         let (card, added) = rest.split();
         let (rival_loss, rest) = added.unwrap_or((0, Ending::Absent));
         let (order, rivals) = rest.split();
-        Self { chain, card, rival_loss, order, rivals: rivals.unwrap_or_default() }
+        let mut rivals = rivals.unwrap_or_default();
+        let beaten = rivals.extract_if(.., |it| chain.contest(&it.chain) == Contest::Loses);
+        let beaten = beaten.map(|it| it.chain).collect();
+        Self { chain, card, rival_loss, order, rivals, beaten }
     }
 }
 
 impl From<Arc<Chain>> for Known {
     fn from(chain: Arc<Chain>) -> Self {
-        Self { chain, card: None, rival_loss: 0, order: None, rivals: Vec::new() }
+        Self {
+            chain,
+            card: None,
+            rival_loss: 0,
+            order: None,
+            rivals: Vec::new(),
+            beaten: Vec::new(),
+        }
     }
 }
 

@@ -3,10 +3,10 @@
 
 use std::sync::Arc;
 
-use guildhall_protocol::{GroupId, Hint, Time};
+use guildhall_protocol::{Chain, GroupId, Hint, Time};
 
 use super::format::Rule;
-use super::{Changes, Halt, Outcome, Phase, TenureState, View};
+use super::{Changes, Halt, Known, Outcome, Phase, TenureState, View};
 
 impl TenureState {
     /// Whether its key may have signed more than this data shows. A copy that was ready may have
@@ -93,6 +93,37 @@ impl View {
         Arc::make_mut(&mut self.ticks).settle(shown);
         if self.rules().has(Rule::RollbacksMarkVaults) {
             self.mark_vaults_restored();
+        }
+        Outcome::Done
+    }
+
+    /// Whether `shown` has a handoff by a tenure that still governs. Only the log signs one, so the
+    /// disks have gone back, and any other group may have been handed on as well.
+    pub fn has_forgotten_handoff(&self, shown: &Chain) -> bool {
+        self.held(shown.group()).filter(|it| it.tenure.governs()).any(|held| {
+            let (own, key) = (held.tenure.chain.current(), held.tenure.key.public());
+            shown.tenure(own.number).is_some_and(|it| it.record == own.record && it.key == key)
+                && shown.tenure(own.number + 1).is_some_and(|next| next.copied.is_none())
+        })
+    }
+
+    /// See [`super::Command::Alarm`].
+    pub(super) fn alarm(
+        &mut self,
+        count: u64,
+        shown: Option<Known>,
+        changes: &mut Changes,
+    ) -> Outcome {
+        let is_new = shown
+            .as_ref()
+            .map_or(count > self.leases.alarms, |it| self.has_forgotten_handoff(&it.chain));
+        shown.into_iter().for_each(|known| _ = self.learn(known, changes));
+        if is_new {
+            tracing::error!(
+                "holding all groups: this server has forgotten a handoff, so its disks have gone back"
+            );
+            self.leases.alarms = count.max(self.leases.alarms + 1);
+            self.went_back(0, 0, changes);
         }
         Outcome::Done
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use guildhall_protocol::{GroupId, Hash, Hint, LossOrder, Signed, Time};
+use guildhall_protocol::{Chain, GroupId, Hash, Hint, LossOrder, PublicKey, Signed, Time};
 use guildhall_tenure::lease::{
     Attempt, Holder, HolderInput, LeaseId, Nonce, Question, Standby, StandbyInput, Witness,
 };
@@ -14,16 +14,29 @@ use serde::{Deserialize, Serialize};
 pub struct Leases {
     /// That of the log's history in which the standby's and the witness's rows were made.
     pub branch: u64,
+    /// The last [alarm](crate::Command::Alarm) for which the log's groups were held.
+    pub alarms: u64,
     /// As a group's authority, or the target of its handoff.
     pub holders: OrdMap<GroupId, Arc<HolderRow>>,
     pub standbys: OrdMap<GroupId, Arc<StandbyRow>>,
     /// Only the first log has any.
     pub witnesses: OrdMap<LeaseId, Witness>,
-    /// The rescues that owners have signed ahead. Each is good until its owner's next record.
-    pub orders: OrdMap<GroupId, Arc<Signed<LossOrder>>>,
+    /// The rescues that owners have signed ahead. Each is with the key that did.
+    pub orders: OrdMap<GroupId, (PublicKey, Arc<Signed<LossOrder>>)>,
 }
 
 impl Leases {
+    /// The rescue that is signed ahead, if `chain` would admit it.
+    pub fn rescue_ahead(&self, chain: &Chain) -> Option<&Arc<Signed<LossOrder>>> {
+        let (key, order) = self.orders.get(&chain.group())?;
+        (*key == chain.provisions().owner_key && chain.awaits(&order.value)).then_some(order)
+    }
+
+    /// Whether others may rely on what this server has stored, as their standby or witness.
+    pub fn has_words(&self) -> bool {
+        !self.standbys.is_empty() || !self.witnesses.is_empty()
+    }
+
     /// The log's data may have gone back, so this server has no say until it has heard the others.
     pub(crate) fn forget(&mut self) {
         self.standbys.clear();
@@ -87,6 +100,6 @@ pub enum LeaseStep {
     },
     /// The asker has stopped asking the witness this.
     End(LeaseId, Question<Hint>),
-    /// Keeps a rescue that its owner has signed ahead.
-    Keep(Box<Signed<LossOrder>>),
+    /// Keeps a rescue that its owner has signed ahead, with this key.
+    Keep(PublicKey, Box<Signed<LossOrder>>),
 }

@@ -74,10 +74,10 @@ impl View {
                 self.leases.witnesses.get(&id)?.ends_with(&question).then_some(())?;
                 self.leases.witnesses.remove(&id).map(drop)
             }
-            LeaseStep::Keep(order) => {
+            LeaseStep::Keep(key, order) => {
                 let group = order.value.group;
                 self.directory.get(&group)?.chain.awaits(&order.value).then_some(())?;
-                self.leases.orders.insert(group, order.into());
+                self.leases.orders.insert(group, (key, order.into()));
                 Some(())
             }
         }

@@ -166,6 +166,7 @@ impl View {
         known: Known,
         (key, salt): (SecretKey, Salt),
         missing: MissingTexts,
+        is_time_agreed: bool,
         changes: &mut Changes,
     ) -> Option<Outcome> {
         let (id, chain) = (known.tenure(), known.chain.clone());
@@ -209,6 +210,9 @@ impl View {
         let tenure = Arc::make_mut(&mut group.tenure);
         if let Some(hint) = tenure.counterpart().filter(|_| tenure.is_copy()).cloned() {
             tenure.begin_dating(cut, self.time, latest);
+            if is_time_agreed {
+                tenure.dating.catch_up(self.time);
+            }
             tenure.ancestry.add_keeper(Keeper { tenure: tenure.chain.current().number, hint });
         }
         // It may still serve, and begin a rival branch.

@@ -1,5 +1,7 @@
 //! The rival branches that are filed with a chain, and the tenures that they stop.
 
+use std::sync::Arc;
+
 use guildhall_protocol::limits::{CHAIN_RECORDS_MAX, RIVALS_MAX};
 use guildhall_protocol::{Chain, Contest, GroupId, Hash};
 
@@ -18,7 +20,18 @@ impl Known {
         if moved.is_none() && rivals.iter().map(names).eq(self.rivals.iter().map(names)) {
             return None;
         }
-        Some(Self { rivals, ..moved.unwrap_or_else(|| self.clone()) })
+        let moved = moved.unwrap_or_else(|| self.clone());
+        let filed = self.branches().map(|it| &it.chain).chain(&self.beaten);
+        let is_beaten = |it: &&Arc<Chain>| {
+            moved.chain.contest(it) == Contest::Loses && !moved.chain.goes_on_from(it.last())
+        };
+        let beaten = filed.filter(is_beaten).take(RIVALS_MAX).cloned().collect();
+        Some(Self { rivals, beaten, ..moved })
+    }
+
+    /// The beaten branch that a newcomer needs, to see that the chain has won against a link's `record`.
+    pub fn beaten_with(&self, record: Hash) -> Option<&Arc<Chain>> {
+        self.beaten.iter().find(|it| it.has(record)).filter(|_| !self.chain.goes_on_from(record))
     }
 
     /// This one, and then its rivals.
@@ -28,7 +41,7 @@ impl Known {
 
     /// How many all its branches have.
     pub fn records(&self) -> usize {
-        self.branches().map(|it| it.chain.records().len()).sum()
+        self.branches().map(|it| &it.chain).chain(&self.beaten).map(|it| it.records().len()).sum()
     }
 
     /// Whether no server may serve the chain until its owner settles it.

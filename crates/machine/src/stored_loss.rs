@@ -55,8 +55,13 @@ impl View {
             self.directory.insert(group, Arc::new(own));
             changes.phases.insert(TenureId::current(&stored.chain));
         }
-        let outcome =
-            self.reopen(stored.chain.clone().into(), (stored.key.clone(), salt), missing, changes)?;
+        let outcome = self.reopen(
+            stored.chain.clone().into(),
+            (stored.key.clone(), salt),
+            missing,
+            false,
+            changes,
+        )?;
         self.stored_losses.remove(&group);
         Some(outcome)
     }

@@ -148,8 +148,8 @@ pub use positions::{Numbering, loss_of, within_loss};
 pub use preview::Preview;
 pub use refusal::Refusal;
 pub use request::{
-    Ask, CopyChoice, Lookup, MapName, Nonce, Open, Operation, Registration, Relayed, Request,
-    Secret, Submit, TailMode, Want,
+    Ask, CopyChoice, Lookup, MapName, Nonce, Open, Operation, Registration, Relayed, Reopen,
+    Request, Secret, Submit, TailMode, Want,
 };
 pub use residence::{KeyChange, KeyHead, Residence};
 pub use roots::{RootChange, Roots};

@@ -18,14 +18,18 @@ pub const LOSS_LEAD_MAX: u32 = 7168;
 /// A loss number is drawn from the lowest part of those that are left, to leave later losses a choice.
 const DRAWN_DIVISOR: usize = 8;
 
-/// An owner's order that `server` go on from its copy. It is good until the owner's next record.
+/// The version of a [`LossOrder`] that is good for as long as its standby is appointed.
+const LASTING_ORDER_VERSION: u8 = 2;
+
+/// An owner's order that `server` go on from its copy. It is good until the owner's next record,
+/// unless it is [lasting](Chain::lasting_order).
 #[allow(missing_docs)]
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct LossOrder {
     pub version: u8,
     pub group: GroupId,
-    /// The last record that an owner has signed.
+    /// The last record that an owner has signed, or else the appointment.
     pub after: Hash,
     pub server: PublicKey,
     /// If there is one, its `owner_key` signs.
@@ -109,6 +113,13 @@ impl Chain {
         }
     }
 
+    /// The order that would let the standby rescue the group after any records, until it is dismissed
+    /// or another key signs for the owner.
+    pub fn lasting_order(&self) -> Option<LossOrder> {
+        let (server, after) = self.provisions().standby.zip(self.appointment())?;
+        Some(LossOrder { version: LASTING_ORDER_VERSION, after, ..self.loss_order(server) })
+    }
+
     /// The order that would let `server` go on from a copy whose chain is `copy`. One with commits of
     /// a rival branch can only go on along that branch, so its order overrules this one.
     pub fn loss_order_for(&self, server: PublicKey, copy: &Self) -> LossOrder {
@@ -118,8 +129,11 @@ impl Chain {
         }
     }
 
-    /// Whether the owner has signed no record here since `order`.
+    /// Whether no record here has ended `order`. Its signature is not looked at.
     pub fn awaits(&self, order: &LossOrder) -> bool {
+        if order.version == LASTING_ORDER_VERSION {
+            return self.lasting_order().as_ref() == Some(order);
+        }
         let last = self.last_strong();
         order.overrules.as_ref().map_or(order.after == last, |it| it.leaves(last))
     }
@@ -208,6 +222,7 @@ impl Chain {
         let is_due = |order: &LossOrder| {
             LossOrder { overrules: None, settles: None, ..*order } == self.loss_order(loss.server)
                 && (order.overrules.is_none() || order.settles.is_none())
+                || order.server == loss.server && self.lasting_order().as_ref() == Some(order)
         };
         (last + 1..=self.loss_number_max()).contains(&loss.number)
             && loss.order.as_ref().is_none_or(|it| is_due(&it.value))

@@ -23,8 +23,8 @@ pub struct Delivery {
     pub tenure: u32,
     /// From the other server. The first call brings none.
     pub parcel: Option<Parcel>,
-    /// The member whose first key signs, and who begins at the source. Without one it is the owner key,
-    /// and she begins at the target.
+    /// The first key of a member, or an invite's, which signs. Such a carrier begins at the source. Without
+    /// one it is the owner key, and she begins at the target.
     pub member: Option<PublicKey>,
 }
 

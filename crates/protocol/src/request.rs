@@ -69,12 +69,7 @@ pub enum Request {
     /// To anyone: file this chain, if there is one, and answer with every branch that is filed.
     Compare { group: GroupId, chain: Option<ChainPart> },
     /// From the owner, to a server that holds a stopped copy: go on from it.
-    Reopen {
-        chain: ChainPart,
-        order: Signed<LossOrder>,
-        cosignature: Option<crate::Cosignature>,
-        choice: CopyChoice,
-    },
+    Reopen(Reopen),
     /// From the owner, to the authority: any amendment that names no standby.
     Amend(Signed<crate::Amendment>),
     /// To the user's home: keep this for their recovery phrase.
@@ -99,7 +94,21 @@ pub enum Request {
     WakeUp(Signed<crate::WakeUp>),
 }
 
-/// Which copy an owner means by [`Request::Reopen`].
+/// An owner's order to go on from a stopped copy, and how.
+#[allow(missing_docs)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reopen {
+    pub chain: ChainPart,
+    pub order: Signed<LossOrder>,
+    pub cosignature: Option<crate::Cosignature>,
+    pub choice: CopyChoice,
+    /// Go on even if the servers are silent that could tell of another history, or stop one.
+    pub risks_fork: bool,
+    /// Her device's time. If the standby's agrees, a rescued group takes that.
+    pub clock: Time,
+}
+
+/// Which copy an owner means by a [`Reopen`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CopyChoice {
     /// Any whole one at the server, which she has named.
@@ -111,9 +120,7 @@ pub enum CopyChoice {
     /// As for a rescue, by a settlement that leaves branches with loss numbers up to this.
     #[allow(missing_docs)]
     Kept { rival_loss: u32 },
-    /// As for a rescue, even if nobody promises that the old server stops signing.
-    RescueRiskingFork,
-    /// None now. The standby keeps the order, for its operator to rescue the group by.
+    /// None now. The standby keeps the [lasting order](crate::Chain::lasting_order), for its operator to rescue the group by.
     RescueAhead,
 }
 

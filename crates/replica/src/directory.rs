@@ -11,7 +11,7 @@ use guildhall_protocol::{
 use tokio::time::sleep;
 
 use crate::disk::Floor;
-use crate::rollback::{has_lost_handoff, hold_for_lost_handoff};
+use crate::rollback::filing;
 use crate::space::COMMAND_BYTES;
 use crate::{Notice, Replica, Shard};
 
@@ -142,16 +142,7 @@ impl Replica {
     }
 
     pub async fn file(self: &Arc<Self>, known: &Known) -> Result<(), Problem> {
-        let shard = self.shard(known.chain.group());
-        // One chain stands for all, whoever brings it. Once it is filed, it shows nothing more.
-        if has_lost_handoff(shard, &known.chain).await.or(Err(Problem::Unavailable))? {
-            let (replica, known) = (self.clone(), known.clone());
-            self.spawn(async move {
-                let _ = replica.propose_chain(&known, &Command::Learn(known.clone())).await;
-                hold_for_lost_handoff(&replica).await;
-            });
-        }
-        self.propose_chain(known, &Command::Learn(known.clone())).await
+        self.propose_chain(known, &filing(self, known.clone())).await
     }
 
     /// A chain that may end a tenure here is filed even with no room in memory or on the disk.

@@ -72,7 +72,7 @@ pub use open::OpenError;
 pub use placement::Placement;
 pub use quotas::{MemberQuotas, Retraction};
 pub use replica::Replica;
-pub use rollback::hold_all;
+pub use rollback::{hold_all, spread_alarm, watch_alarms};
 pub use salvage::{Salvaged, salvage};
 pub use shard::Shard;
 pub use space::{COMMAND_BYTES, DiskStatus};

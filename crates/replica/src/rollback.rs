@@ -1,67 +1,56 @@
 //! Holds every group, once another server or a member has shown that all disks have gone back.
 
-use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::{select_all, try_join_all};
 use guildhall_flow::{RETRY_MAX, Unavailable};
-use guildhall_machine::{Command, TenureId, View};
-use guildhall_protocol::{Chain, Time};
+use guildhall_machine::{Command, Known};
+use guildhall_protocol::Time;
 use tokio::time::sleep;
 
-use crate::{Replica, Shard};
+use crate::Replica;
 
-/// Whether the log of `shard` has forgotten a handoff in `shown`.
-pub async fn has_lost_handoff(shard: &Shard, shown: &Chain) -> Result<bool, Unavailable> {
-    // A replica that lags may hear of a release before it applies it.
-    Ok(shows_lost_handoff(&shard.view(), shown)
-        && shows_lost_handoff(&*shard.confirmed_view().await?, shown))
+fn alarms(replica: &Replica) -> u64 {
+    replica.shards.iter().map(|it| it.view().leases.alarms).max().unwrap_or(0)
 }
 
-/// Whether `shown` has a handoff by a tenure that still governs in the current `view`. Only the log signs
-/// one, so the disks have gone back, and any other group may have been handed on as well.
-fn shows_lost_handoff(view: &View, shown: &Chain) -> bool {
-    view.held(shown.group()).filter(|it| it.tenure.governs()).any(|held| {
-        let (own, key) = (held.tenure.chain.current(), held.tenure.key.public());
-        shown.tenure(own.number).is_some_and(|it| it.record == own.record && it.key == key)
-            && shown.tenure(own.number + 1).is_some_and(|next| next.copied.is_none())
-    })
+/// The command that files `known`. If that shows a forgotten handoff, it stands for all others.
+pub fn filing(replica: &Replica, known: Known) -> Command {
+    match replica.shard(known.chain.group()).view().has_forgotten_handoff(&known.chain) {
+        true => Command::Alarm { count: alarms(replica) + 1, shown: Some(known) },
+        false => Command::Learn(known),
+    }
 }
 
-/// Holds every log, however long that takes. Unlike a tick, a chain that is filed is not shown again.
-pub async fn hold_for_lost_handoff(replica: &Replica) {
-    let hold = announce_hold(0, 0);
-    let hold = async |shard: &Shard| {
-        let before = governing(&shard.view());
-        while shard.propose(&hold).await.is_err() {
-            sleep(RETRY_MAX).await;
-            shard.until_confirmed().await;
-            // They were held meanwhile, and may have been reopened since.
-            if !before.is_empty() && before.is_disjoint(&governing(&shard.view())) {
-                return;
-            }
+/// Holds each log that has not been held for an alarm which another has.
+pub async fn spread_alarm(replica: &Replica) -> Result<(), Unavailable> {
+    let count = alarms(replica);
+    let alarm = Command::Alarm { count, shown: None };
+    let behind = replica.shards.iter().filter(|it| it.view().leases.alarms < count);
+    try_join_all(behind.map(|shard| shard.propose(&alarm))).await.map(drop)
+}
+
+/// Runs on every replica, so that no crash keeps an alarm from any log.
+pub async fn watch_alarms(replica: Arc<Replica>) {
+    let mut phases = Vec::from_iter(replica.shards.iter().map(|it| it.state.phases.subscribe()));
+    loop {
+        match spread_alarm(&replica).await {
+            Ok(()) => drop(select_all(phases.iter_mut().map(|it| Box::pin(it.changed()))).await),
+            Err(Unavailable) => sleep(RETRY_MAX).await,
         }
-    };
-    join_all(replica.shards.iter().map(hold)).await;
-}
-
-fn governing(view: &View) -> BTreeSet<TenureId> {
-    view.groups.values().filter(|it| it.tenure.governs()).map(|it| it.id()).collect()
+    }
 }
 
 /// The disks have gone back to no earlier than `since`, from at least `shown`. `None` if that could not be stored.
 pub async fn hold_all(replica: &Replica, since: Time, shown: Time) -> Option<()> {
     let (first, others) = replica.shards.split_first()?;
-    let hold = announce_hold(since, shown);
-    // The first log goes last, since from then on the ticks show nothing.
-    try_join_all(others.iter().map(|shard| shard.propose(&hold))).await.ok()?;
-    first.propose(&hold).await.ok().map(drop)
-}
-
-fn announce_hold(since: Time, shown: Time) -> Command {
     tracing::error!(
         since,
         shown,
         "holding all groups: a witness shows that this server's disks have gone back"
     );
-    Command::WentBack { since, shown }
+    let hold = Command::WentBack { since, shown };
+    // The first log goes last, since from then on the ticks show nothing.
+    try_join_all(others.iter().map(|shard| shard.propose(&hold))).await.ok()?;
+    first.propose(&hold).await.ok().map(drop)
 }

@@ -103,9 +103,7 @@ impl ServesUsers for Server {
             Request::Compare { group, chain } => {
                 Box::pin(self.authority.branches(group, chain)).await?
             }
-            Request::Reopen { chain, order, cosignature, choice } => {
-                Box::pin(self.authority.reopen(chain, order, cosignature, choice)).await?
-            }
+            Request::Reopen(request) => Box::pin(self.authority.reopen(request)).await?,
             Request::DismissRiskingFork(signed) => {
                 Box::pin(self.authority.dismiss_risking_fork(signed)).await?
             }

@@ -89,7 +89,7 @@ impl Server {
         self.authority.reopen_all(None, risk(anyway)).await
     }
 
-    /// The same for one group. With `anyway` it uses the owner's kept order, however old that is.
+    /// The same for one group.
     pub async fn reopen_group(
         &self,
         group: GroupId,

@@ -59,6 +59,9 @@ pub struct Status {
     /// Groups that it does not serve until one of their witnesses answers.
     #[serde(default)]
     pub unwitnessed_groups: Vec<GroupId>,
+    /// The witness that has not recorded this start. Until it has, no group is served and no lease renewed.
+    #[serde(default)]
+    pub awaited_witness: Option<guildhall_protocol::PublicKey>,
     /// Groups whose owner has ordered a rescue or a reopening here that has not been carried out.
     #[serde(default)]
     pub kept_orders: Vec<GroupId>,
@@ -302,6 +305,7 @@ impl Server {
                 self.authority.groups_without_lease(),
             ]
             .concat(),
+            awaited_witness: self.authority.awaited_witness().map(|it| it.server),
             kept_orders: (groups().map(|group| group.id().group))
                 .filter(|group| self.replica.filed(*group).is_some_and(|it| it.order.is_some()))
                 .collect(),

@@ -171,7 +171,8 @@ impl Operator {
     /// Takes the step that `status` names for groups that wait, if any do.
     pub async fn confirm_silence(&self) {
         for server in self.replicas().filter_map(|replica| self.server(replica)) {
-            if !server.status().unwitnessed_groups.is_empty() {
+            let status = server.status();
+            if !status.unwitnessed_groups.is_empty() || status.awaited_witness.is_some() {
                 let _ = tokio::time::timeout(ms(30_000), server.confirm_silence()).await;
             }
         }

@@ -3,4 +3,5 @@
 
 pub mod fate;
 pub mod lease;
+pub mod loss;
 pub mod runs;

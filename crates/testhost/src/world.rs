@@ -96,6 +96,12 @@ impl World {
         self.cut_one_way(other, one);
     }
 
+    /// Ends the cuts between two nodes.
+    pub fn uncut(&self, one: &str, other: &str) {
+        let is_theirs = |from: &str, to: &str| [(one, other), (other, one)].contains(&(from, to));
+        self.0.links.send_modify(|links| links.cut.retain(|(from, to)| !is_theirs(from, to)));
+    }
+
     /// Holds up all traffic to and from a node.
     pub fn isolate(&self, address: &str) {
         self.0.links.send_modify(|links| _ = links.isolated.insert(address.into()));

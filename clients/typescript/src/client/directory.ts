@@ -4,6 +4,7 @@ import { check, Lie } from "../lie.js";
 import type { Server } from "../net/transport.js";
 import { hash } from "../rules/hashes.js";
 import type { Keyring } from "../rules/keyring.js";
+import type { SecretKey } from "../rules/keys.js";
 import { LIMITS } from "../rules/limits.js";
 import { type InviteLink, isValidHint } from "../rules/link.js";
 import { Chain, verifyCard } from "../verify/chain.js";
@@ -57,6 +58,8 @@ export class Directory {
   private wanted: Hash | null = null;
   /** Once it has, an answer that is under way may continue the branch that was left. */
   hasChangedBranch = false;
+  /** The key of the last link's invite, by which a newcomer may carry a handoff's seals. */
+  invite: SecretKey | null = null;
   /** The proof from the last rival branch that was met. */
   evidence: Uint8Array | null = null;
   /** Until then, a request through the home carries the chain, which spares the home a far call. */
@@ -142,7 +145,12 @@ export class Directory {
     if (!rival) return this.take(this.merged(part), part.card);
     const contest = this.chain?.contest(rival.chain);
     if (contest === "Wins") return this.take(rival.chain, part.card);
-    if (contest === "Loses") throw new Behind();
+    if (contest === "Loses") {
+      if (!this.chain || !this.wanted || !rival.chain.has(this.wanted)) throw new Behind();
+      // The chain has won against the link's branch.
+      [this.wanted, this.leastTenure] = [null, 0];
+      return this.take(this.chain, null);
+    }
     this.evidence = rival.evidence ?? this.evidence;
     const isDue = (this.wanted && goesOnFrom(rival.chain, this.wanted)) || source === this.chain?.current.server;
     if (isDue && !this.isServedAfter(rival.signer.number)) return this.take(rival.chain, part.card);
@@ -202,6 +210,8 @@ export class Directory {
 
   /** How much of the chain a server need not send, if it is on the same branch. */
   get held(): { known: number; last: Hash | null } {
+    // While a record is wanted, those that are known may be of another branch.
+    if (this.wanted) return { known: 0, last: this.wanted };
     return { known: this.chain?.records.length ?? 0, last: this.chain?.last ?? null };
   }
 
@@ -209,8 +219,7 @@ export class Directory {
     const { key } = this.user;
     const hints = [...(this.card ? [this.card.value.hint] : []), ...this.hints].slice(0, LIMITS.hints);
     const { group, tenure } = this;
-    // While a record is wanted, those that are known may be of another branch.
-    const held = this.wanted ? { known: 0, last: this.wanted } : this.held;
+    const { held } = this;
     const lookup = { user: key.public, home, group, ...held, tenure, hints, certificate: key.credential };
     const digest = hash.lookup(lookup);
     if (this.signedLookup?.digest !== digest) this.signedLookup = { digest, lookup: key.signed(hash.lookup, lookup) };

@@ -1,4 +1,5 @@
 import { isChannel } from "../rules/channels.js";
+import { SecretKey } from "../rules/keys.js";
 import { knownVerdicts } from "../rules/later.js";
 import { LIMITS } from "../rules/limits.js";
 import type { InviteLink } from "../rules/link.js";
@@ -265,6 +266,7 @@ export class Group extends OwnerCalls {
   async join(link: InviteLink, view: View = {}): Promise<Session> {
     const { user } = this.parts;
     const admissions = admissionsBy(link, user.key.public);
+    this.parts.directory.invite = link.invites[0] ? new SecretKey(link.invites[0][1]) : null;
     await this.reachTenureOf(link, (copy) => copy.parts.reader.probe(view.signal ?? never()), true);
     await this.writer.endLateLeaves(link);
     const joins = admissions.map(([stream, { invite, proof, pass }]) => {

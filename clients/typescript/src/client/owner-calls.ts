@@ -79,7 +79,7 @@ export abstract class OwnerCalls extends MemberCalls {
     return rescue(this.parts, server, true);
   }
 
-  /** Lets the standby's operator rescue the group at any time, until the owner's next record in the chain. */
+  /** Lets the standby's operator rescue the group at any time, until it is dismissed or the owner or her key changes. */
   signRescueAhead(server?: Named): Promise<void> {
     return signRescueAhead(this.parts, server);
   }
@@ -92,6 +92,11 @@ export abstract class OwnerCalls extends MemberCalls {
   /** Has a stopped group go on from the copy that `server` holds, by default its last. One that is served is left alone. */
   reopen(server?: Named): Promise<Tenure> {
     return reopen(this.parts, server);
+  }
+
+  /** The same where that throws `Stopped`, as at a handoff's target. **If the group is still served, it then has two histories.** */
+  reopenRiskingFork(server?: Named): Promise<Tenure> {
+    return reopen(this.parts, server, true);
   }
 
   /** The branches that any server shows of the group's chain, other than those that have lost. More than one need `settle`. */

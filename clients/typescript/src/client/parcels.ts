@@ -1,8 +1,8 @@
 // The owner, or any member, carries the end of a handoff between two servers that have lost contact.
 
 import { hash } from "../rules/hashes.js";
+import type { SecretKey } from "../rules/keys.js";
 import type { Frame, Parcel } from "../wire/frames.js";
-import type { Key } from "../wire/state.js";
 import { Unreachable } from "./errors.js";
 import type { Link } from "./link.js";
 import { knownChain, linkTo, type Named, ownerKey, type Sides } from "./orders.js";
@@ -54,16 +54,18 @@ export async function carryIfUnserved(parts: Sides): Promise<void> {
   const [source, last] = chain?.tenures.slice(-2) ?? [];
   if (!source || !last || !card || last.copied !== null || source.server === last.server) return;
   if (parts.directory.isServedAfter(source.number)) return;
-  await carry(parts, last.number, { ...card.value.hint, web: card.value.web }, never(), parts.user.key.public);
+  const target = { ...card.value.hint, web: card.value.web };
+  for (const key of [parts.user.key.first, parts.directory.invite])
+    if (key && (await carry(parts, last.number, target, never(), key))) return;
 }
 
-/** A `member` begins at the source, which gives nothing unless it is parted from the target. Without one, the owner carries. */
+/** A `member`, or an invite's key, begins at the source, which gives nothing unless it is parted from the target. Without one, the owner carries. */
 async function carry(
   parts: Sides,
   tenure: number,
   target: Named,
   signal: AbortSignal,
-  member: Key | null = null,
+  member: SecretKey | null = null,
 ): Promise<boolean> {
   const { user, directory } = parts;
   const source = directory.chain?.tenures[tenure - 1]?.server;
@@ -91,12 +93,12 @@ async function carry(
 async function deliver(
   parts: Sides,
   link: Link,
-  errand: { tenure: number; parcel: Parcel | null; member: Key | null },
+  errand: { tenure: number; parcel: Parcel | null; member: SecretKey | null },
   signal: AbortSignal,
 ): Promise<Frame | null> {
   const chain = await knownChain(parts);
-  const delivery = { server: link.server, group: chain.group, ...errand };
-  const key = errand.member ? parts.user.key.first : ownerKey(parts.user, chain);
+  const delivery = { server: link.server, group: chain.group, ...errand, member: errand.member?.public ?? null };
+  const key = errand.member ?? ownerKey(parts.user, chain);
   const request = { kind: "Deliver", value: key.signed(hash.delivery, delivery) } as const;
   const call = (signal: AbortSignal) => [link.call(request, { signal }).catch(() => null)];
   // The source first waits for the target.

@@ -25,12 +25,27 @@ import {
 import { onceFinished } from "./parcels.js";
 import type { GroupParts } from "./session.js";
 import { soleCall } from "./sole-call.js";
+import { wallTime } from "./time.js";
 import { never } from "./timing.js";
 
 /** How long a server may wait, after an order, until the one that it replaces can confirm nothing more. */
 const LEASE_END_MS = 12_000;
 
-export async function reopen(parts: GroupParts, server?: Named, choice = choiceOf(parts, server)): Promise<Tenure> {
+/** Which copy an order means, and whether it risks a fork. */
+export interface Choice {
+  readonly choice: CopyChoice;
+  readonly risks_fork: boolean;
+}
+
+export function reopen(parts: GroupParts, server?: Named, risks_fork = false): Promise<Tenure> {
+  return orderLossIfStopped(parts, server, { choice: choiceOf(parts, server), risks_fork });
+}
+
+export async function orderLossIfStopped(
+  parts: GroupParts,
+  server: Named | undefined,
+  choice: Choice,
+): Promise<Tenure> {
   if (server) parts.directory.expect(0, [server]);
   try {
     // If the source of a handoff still answers, its parcels lose nothing.
@@ -52,7 +67,7 @@ export async function orderLoss(
   parts: GroupParts,
   link: Link,
   chain: Chain,
-  choice: CopyChoice,
+  choice: Choice,
   copy = chain,
 ): Promise<Tenure> {
   const { user, directory } = parts;
@@ -62,7 +77,7 @@ export async function orderLoss(
   const ping = { kind: "Chain", group: chain.group, known: chain.records.length, last: null } as const;
   await soleCall(link, ping, "Chain", user.timeLimitMs).catch(() => {});
   const { value } = await soleCall(link, request, "Chain", user.timeLimitMs + LEASE_END_MS).catch((error: unknown) => {
-    // No witness has answered the server, which keeps the order for its operator.
+    // The server cannot be sure that no other has the group.
     throw isDeclined(error, "Stopped") ? new Stopped() : error;
   });
   // The server may hold a rival branch, or know of records that the order must come after.
@@ -75,11 +90,18 @@ export async function orderLoss(
     : orderLoss(parts, link, next, choice);
 }
 
-/** The request that brings the owner's order `due` to a server. */
-export function orderOf({ user }: GroupParts, chain: Chain, due: LossOrder, choice: CopyChoice): Request {
-  const order = ownerKey(user, chain).signed(hash.lossOrder, due);
+/** The request that brings the order `due` to its server, with `chain`. The owner of `hers` signs. */
+export function orderOf({ user }: GroupParts, chain: Chain, due: LossOrder, choice: Choice, hers = chain): Request {
+  const order = ownerKey(user, hers).signed(hash.lossOrder, due);
   const cosignature = cosignWithPhrase(user, hash.lossOrder(due));
-  return { kind: "Reopen", chain: { skipped: 0, records: chain.records, card: null }, order, cosignature, choice };
+  return {
+    kind: "Reopen",
+    chain: { skipped: 0, records: chain.records, card: null },
+    order,
+    cosignature,
+    ...choice,
+    clock: wallTime(),
+  };
 }
 
 /** A `copy` with commits of a rival branch can only go on along that branch, so its order overrules `chain`. */

@@ -10,8 +10,8 @@ import { takeChain } from "./branches.js";
 import { SOURCE_LIMIT_MS } from "./directory.js";
 import { Declined, Refused } from "./errors.js";
 import type { Link } from "./link.js";
-import { cosignWithPhrase, linkTo, type Named, nextRecord, ownerKey, spreadChain } from "./orders.js";
-import { serving } from "./reopen.js";
+import { linkTo, type Named, nextRecord, spreadChain } from "./orders.js";
+import { orderOf, serving } from "./reopen.js";
 import type { GroupParts } from "./session.js";
 import { soleCall } from "./sole-call.js";
 
@@ -96,13 +96,8 @@ async function orderSettlement(parts: GroupParts, link: Link, kept: Chain, rival
   const due = { ...plainLossOrder(kept, link.server), settles: settlementFor(kept, rivals) };
   const { owner, owner_key } = giverOf(due, kept);
   const hers = rivals.find((it) => it.owner === owner && it.provisions.owner_key === owner_key) ?? kept;
-  const [order, cosignature] = [
-    ownerKey(user, hers).signed(hash.lossOrder, due),
-    cosignWithPhrase(user, hash.lossOrder(due)),
-  ];
-  const whole = { skipped: 0, records: kept.records, card: null };
   const choice = { kind: "Kept", rival_loss: Math.max(0, ...rivals.map((it) => it.current.loss)) } as const;
-  const request = { kind: "Reopen", chain: whole, order, cosignature, choice } as const;
+  const request = orderOf(parts, kept, due, { choice, risks_fork: false }, hers);
   const { value } = await soleCall(link, request, "Chain", user.timeLimitMs);
   const chain = Chain.verify(group, value.records);
   if (chain.last === kept.last) throw new Declined({ kind: "NotAllowed" });

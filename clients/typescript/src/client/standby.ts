@@ -2,7 +2,7 @@
 
 import { hash } from "../rules/hashes.js";
 import type { Chain, Tenure } from "../verify/chain.js";
-import { plainLossOrder } from "../verify/records.js";
+import { lastingLossOrder } from "../verify/records.js";
 import type { Hint } from "../wire/records.js";
 import type { Key } from "../wire/state.js";
 import { SOURCE_LIMIT_MS } from "./directory.js";
@@ -23,7 +23,7 @@ import {
   ownerKey,
   spreadChain,
 } from "./orders.js";
-import { orderLoss, orderOf, reopen } from "./reopen.js";
+import { orderLoss, orderLossIfStopped, orderOf } from "./reopen.js";
 import type { GroupParts } from "./session.js";
 import { soleCall } from "./sole-call.js";
 import { wallTime } from "./time.js";
@@ -84,16 +84,18 @@ export async function dismissStandbyRiskingFork(parts: GroupParts): Promise<void
 }
 
 export async function signRescueAhead(parts: GroupParts, named?: Named): Promise<void> {
-  const chain = owned(parts.user, (await latest(parts)).chain);
-  const { standby } = chain.provisions;
-  const server = named?.server === standby ? named : await hintOf(parts, standby);
-  const order = orderOf(parts, chain, plainLossOrder(chain, server.server), { kind: "RescueAhead" });
-  if ((await chainAt(parts, linkTo(parts, server), order)).lastStrong !== chain.lastStrong)
+  const chain = await chainToExtend(parts, owned(parts.user, (await latest(parts)).chain));
+  const due = lastingLossOrder(chain);
+  if (!due) throw new Refused("NoSuchTarget");
+  const server = named?.server === due.server ? named : await hintOf(parts, due.server);
+  const order = orderOf(parts, chain, due, { choice: { kind: "RescueAhead" }, risks_fork: false });
+  const now = await chainAt(parts, linkTo(parts, server), order);
+  if (lastingLossOrder(now)?.after !== due.after || now.provisions.owner_key !== chain.provisions.owner_key)
     throw new Refused("StaleChain");
 }
 
-export async function rescue(parts: GroupParts, named?: Named, risksFork = false): Promise<Tenure> {
-  const choice = { kind: risksFork ? "RescueRiskingFork" : "Rescue" } as const;
+export async function rescue(parts: GroupParts, named?: Named, risks_fork = false): Promise<Tenure> {
+  const choice = { choice: { kind: "Rescue" }, risks_fork } as const;
   const { user, directory } = parts;
   const server = named ?? (await hintOf(parts, rescuer(await knownChain(parts))));
   directory.expect(0, [server]);
@@ -103,7 +105,7 @@ export async function rescue(parts: GroupParts, named?: Named, risksFork = false
   const chain = owned(user, isEnough ? known : await chainAt(parts, link));
   if (chain.provisions.standby === server.server) return orderLoss(parts, link, chain, choice);
   // It serves already, or an earlier rescue or a handoff has stopped halfway.
-  if (chain.current.server === server.server) return reopen(parts, server, choice);
+  if (chain.current.server === server.server) return orderLossIfStopped(parts, server, choice);
   throw new Refused("NoSuchTarget");
 }
 

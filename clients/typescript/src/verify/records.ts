@@ -44,9 +44,25 @@ export function settlementOf(record: ChainRecord): Settlement | null {
   return (record.kind === "Loss" && record.value.order?.value.settles) || null;
 }
 
+const LASTING_ORDER_VERSION = 2;
+
 /** The order that would let `server` declare a loss after `chain`. */
 export function plainLossOrder({ group, lastStrong }: Chain, server: Key): LossOrder {
   return { version: RECORD_VERSION, group, after: lastStrong, server, overrules: null, settles: null };
+}
+
+/** The order that would let the standby rescue the group after any records, until it is dismissed or the owner key changes. */
+export function lastingLossOrder(chain: Chain): LossOrder | null {
+  const server = chain.provisions.standby;
+  let appointment: ChainRecord | null = null;
+  for (const record of chain.records) {
+    const change = record.kind === "Amendment" ? record.amendment.value.change : null;
+    const isHandedThere = record.kind === "Handoff" && record.succession.value.order.value.server === server;
+    if (change?.kind === "Standby") appointment = change.value === server ? (appointment ?? record) : null;
+    else if (record.kind === "Loss" || isHandedThere) appointment = null;
+  }
+  if (!server || !appointment) return null;
+  return { ...plainLossOrder(chain, server), version: LASTING_ORDER_VERSION, after: hash.record(appointment) };
 }
 
 /** The owner who gives `order` after `chain`, and the key that signs for her. */
@@ -115,10 +131,12 @@ function loss(chain: Chain, record: Of<"Loss">): Step {
   const isNumbered = number > current.loss && number <= chain.records.length + LOSS_LEAD_MAX;
   check(tenure === tenures.length && isNumbered && !(overrules && settles), "Chain.Link");
   if (order) {
-    const due = hash.lossOrder(plainLossOrder(chain, server));
+    const isLasting = order.value.version === LASTING_ORDER_VERSION && !overrules && !settles;
+    const due = isLasting ? lastingLossOrder(chain) : plainLossOrder(chain, server);
+    const plain = hash.lossOrder({ ...order.value, overrules: null, settles: null });
     const hasCopy =
       isEntrusted !== null || isUndismissedStandby(chain, server) || tenures.some((it) => it.server === server);
-    check(hasCopy && hash.lossOrder({ ...order.value, overrules: null, settles: null }) === due, "Chain.Link");
+    check(hasCopy && due?.server === server && hash.lossOrder(due) === plain, "Chain.Link");
   } else {
     check(provisions.has_standing_order && !provisions.standby && current.server === server, "Chain.Link");
   }

@@ -33,7 +33,6 @@ export const CopyChoice = variants({
   Rescue: {},
   Newest: { value: option(Hint) },
   Kept: { rival_loss: u32 },
-  RescueRiskingFork: {},
   RescueAhead: {},
 });
 export type CopyChoice = Infer<typeof CopyChoice>;
@@ -156,7 +155,14 @@ export const Request = variants({
   Tell: UNUSED,
   Vouch: UNUSED,
   Compare: { group: Hash, chain: option(ChainPart) },
-  Reopen: { chain: ChainPart, order: signed(LossOrder), cosignature: option(Cosignature), choice: CopyChoice },
+  Reopen: {
+    chain: ChainPart,
+    order: signed(LossOrder),
+    cosignature: option(Cosignature),
+    choice: CopyChoice,
+    risks_fork: bool,
+    clock: u32,
+  },
   Amend: { value: signed(Amendment) },
   Deposit: { value: signed(Deposit) },
   Recall: { value: signed(Recall) },

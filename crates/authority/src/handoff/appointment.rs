@@ -195,10 +195,7 @@ impl Authority {
         Ok(Frame::Lag {
             lag_s: copy.and_then(|it| shard.view().lag_s(&it, (now, since), owners_clock)),
             witness: row.and_then(|it| Some(it.standby.witnesses()?.last()?.server)),
-            is_signed_ahead: leases
-                .orders
-                .get(&group)
-                .is_some_and(|it| known.chain.awaits(&it.value)),
+            is_signed_ahead: leases.rescue_ahead(&known.chain).is_some(),
         })
     }
 }

@@ -21,7 +21,8 @@ pub async fn inherit(
         return Ok(PeerFrame::No);
     }
     let is_sound = |row: &HolderRow| {
-        row.holder.terms().witnesses().chain([&row.standby]).all(Hint::within_limits)
+        let others = row.holder.third().into_iter().chain([&row.standby]);
+        row.holder.terms().witnesses().chain(others).all(Hint::within_limits)
     };
     if !row.as_ref().is_none_or(is_sound) {
         return Err(bad_request("a lease names a server with too many addresses"));

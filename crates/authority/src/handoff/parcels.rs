@@ -72,7 +72,11 @@ impl Authority {
         let is_signed = signed.claim(member.unwrap_or(owner_key)).holds();
         let Some(held) = held else { return Ok(Frame::Done) };
         let is_owners = is_signed && member.is_none();
-        let member = member.filter(|it| is_signed && held.member(it).is_some());
+        let now = held.time(local.shard().log.now());
+        let is_invite =
+            |key| held.group_wide().is_some_and(|it| it.state().live_invite(key, now).is_some());
+        let member =
+            member.as_ref().filter(|it| is_signed && (held.member(it).is_some() || is_invite(it)));
         match (&held.tenure.phase, parcel) {
             (Phase::Released { .. }, Some(parcel)) if is_owners => {
                 let need = open_need(parcel, &held)?;

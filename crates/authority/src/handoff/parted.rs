@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::select_ok;
 use guildhall_flow::{CALL_LIMIT, UPKEEP_PERIOD};
@@ -12,13 +13,17 @@ use guildhall_protocol::limits::PARCEL_ROUNDS_MAX;
 use guildhall_protocol::{ChainPart, Delivery, Frame, GroupId, Hint, Parcel, PublicKey, Request};
 use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
 use guildhall_replica::{Answer, Load};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::parcels::next_parcel;
 use super::stand_in::reaches;
 use crate::peers::Peer;
 use crate::witnesses::witnesses_of;
-use crate::{Authority, LocalTenure};
+use crate::{Authority, Cut, LocalTenure};
+
+/// A target that answers pings and has not begun after this long gets nothing else across. Until then
+/// parcels would only compete with the seals, which take 28 s at 64 kbit/s.
+const SEALS_WAIT: Duration = Duration::from_secs(60);
 
 /// Lists a tenure's target as silent, until it is dropped.
 struct Silence(LocalTenure);
@@ -31,16 +36,23 @@ impl Drop for Silence {
 
 /// Runs on every replica, for as long as it has the released tenure.
 pub async fn watch_target(local: LocalTenure, attempt: u64) {
-    let is_silent = async || !matches!(reaches(local.clone(), attempt).await, PeerFrame::Yes);
+    let (mut answers_since, mut silence) = (None, None);
     loop {
         sleep(UPKEEP_PERIOD).await;
-        let _silence = Silence(local.clone());
-        while is_silent().await {
-            local.authority.silent_targets.lock().insert(local.id);
-            if *local.shard().log.leads().borrow() {
-                send_by_a_home(&local).await;
-            }
-            sleep(UPKEEP_PERIOD).await;
+        let answers = matches!(reaches(local.clone(), attempt).await, PeerFrame::Yes);
+        answers_since = answers.then(|| answers_since.unwrap_or_else(Instant::now));
+        let has_begun =
+            |cut: Cut| matches!(cut.group.tenure.phase, Phase::Released { activated: true, .. });
+        if answers_since
+            .is_some_and(|it| it.elapsed() < SEALS_WAIT || local.glance().is_some_and(has_begun))
+        {
+            silence = None;
+            continue;
+        }
+        silence.get_or_insert_with(|| Silence(local.clone()));
+        local.authority.silent_targets.lock().insert(local.id);
+        if *local.shard().log.leads().borrow() {
+            send_by_a_home(&local).await;
         }
     }
 }
@@ -79,7 +91,7 @@ async fn send(local: &LocalTenure, home: &Peer, holdings: Option<&Parcel>) -> Op
 }
 
 impl Authority {
-    /// Whether the server that `tenure` was released to has not answered this replica's last call.
+    /// Whether the server that `tenure` was released to has not answered this replica's last call, or takes no seals.
     pub fn is_target_silent(&self, tenure: TenureId) -> bool {
         self.silent_targets.lock().contains(&tenure)
     }

@@ -1,7 +1,9 @@
 //! Answers another server's round, as its witness, its standby or its authority.
 
+use std::sync::Arc;
+
 use futures::future::try_join_all;
-use guildhall_machine::{LeaseStep, Leases, View, WITNESSED_MAX};
+use guildhall_machine::{Halt, LeaseStep, Leases, Phase, TenureState, View, WITNESSED_MAX};
 use guildhall_protocol::{Hint, Problem, PublicKey};
 use guildhall_replica::lease_round::{Role, Round, Subject};
 use guildhall_replica::peer::PeerFrame;
@@ -54,10 +56,11 @@ impl Asked<'_> {
                 let row = view.leases.holders.get(&group)?;
                 (row.standby.server == caller && !view.is_lease_in_handoff(group)).then_some(())?;
                 // A held tenure may have forgotten a successor, which only a witness can stop.
-                let is_held = !view.held(group).any(|it| it.tenure.governs());
-                if attempt.is_some() && is_held && row.holder.terms().witness.is_some() {
-                    return None;
-                }
+                let is_whole = |it: &TenureState| {
+                    it.governs() || matches!(it.phase, Phase::Halted(Halt::Failed(_)))
+                };
+                (attempt.is_none() || view.held(group).any(|it| is_whole(&it.tenure)))
+                    .then_some(())?;
                 let input = HolderInput::Fence { attempt: *attempt, release: release.clone() };
                 vec![LeaseStep::Holder(group, id, input)]
             }
@@ -96,7 +99,7 @@ impl Asked<'_> {
 
 impl Authority {
     pub(crate) async fn answer_round(
-        &self,
+        self: &Arc<Self>,
         caller: PublicKey,
         round: Round,
     ) -> guildhall_replica::Answer<PeerFrame> {
@@ -108,10 +111,8 @@ impl Authority {
         {
             return Err(bad_request("a round has too many questions, or not one group for each"));
         }
-        // Until its start is recorded, its disks may be from before a handoff.
-        if role == Role::Authority {
-            self.check_recorded().await?;
-        }
+        // Until its start is recorded, its disks may be from before a handoff, a word or a rescue.
+        self.check_recorded().await?;
         let asked = Vec::from_iter(questions.iter().enumerate().map(|(index, (id, question))| {
             let subject = subjects.get(index).copied();
             Asked {
@@ -140,10 +141,21 @@ impl Authority {
             if is_witness && (booking.is_none() || !self.may_witness_more(&view, caller)) {
                 steps.retain(|it| !matches!(it, LeaseStep::Witness { id, .. } if !view.leases.witnesses.contains_key(id)));
             }
-            log::commit(shard, steps).await
+            let is_word = |it: &LeaseStep| {
+                matches!(
+                    it,
+                    LeaseStep::Witness { question: Question::Fence { attempt: Some(_), .. }, .. }
+                )
+            };
+            let has_word = steps.iter().any(is_word);
+            log::commit(shard, steps).await.map(|()| has_word)
         };
         let logs = replica.shards.iter().take(if is_witness { 1 } else { usize::MAX });
-        try_join_all(logs.enumerate().map(store)).await.or(Err(Problem::Unavailable))?;
+        let words =
+            try_join_all(logs.enumerate().map(store)).await.or(Err(Problem::Unavailable))?;
+        if words.contains(&true) {
+            self.record_now();
+        }
         let (views, version, changed) = {
             let mut answering = self.answering.lock();
             let views = Vec::from_iter(replica.shards.iter().map(Shard::view));
@@ -160,11 +172,9 @@ impl Authority {
                 && steps.is_some_and(|steps| log::effective(view, steps).is_empty());
             (answer.unwrap_or(Answer::Abstain), is_taken)
         };
-        Ok(PeerFrame::Leases(Reply {
-            version,
-            changed,
-            answers: asked.iter().map(answer).collect(),
-        }))
+        let (answers, first) = (asked.iter().map(answer).collect(), &replica.shards[0].log);
+        let time = first.unconfirmed_time().is_none().then(|| first.now());
+        Ok(PeerFrame::Leases(Reply { version, changed, answers, time }))
     }
 
     /// Anyone may name this server as a witness. Half of the room is kept for servers whose groups it knows.

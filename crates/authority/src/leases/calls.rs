@@ -60,13 +60,11 @@ pub async fn keep_calling(authority: Arc<Authority>, way: Way) {
         let call = authority.call_line((&way.1, &link), fellows[failures % fellows.len()], &round);
         let reply = timeout(WAIT_LIMIT, call).await.ok().flatten();
         let reply = reply.filter(|it| it.answers.len() == round.questions.len());
-        let has_failed = reply.is_none();
-        let has_news = match reply {
-            Some(reply) => authority.take_reply(&way, (round, asked), reply),
-            None => authority.take_failure(&way, silent_since.elapsed()),
-        };
+        let has_failed = reply.as_ref().is_none_or(Reply::is_foreign);
+        let has_news = reply.is_some_and(|reply| authority.take_reply(&way, (round, asked), reply));
         pause = if has_news { PAUSE_MIN } else { PERIOD.min(2 * pause) };
         if has_failed {
+            authority.take_failure(&way, silent_since.elapsed());
             failures += 1;
             sleep(pause.saturating_sub(began.elapsed())).await;
         } else {
@@ -105,7 +103,11 @@ impl Authority {
                 let request = ReplicaRequest::Leases { server: hint.clone(), round };
                 ask_replica(host, config, fellow, &request).await
             }
-            None => link.ask(&PeerRequest::Leases(round), Lane::Live, WAIT_LIMIT).await,
+            None => {
+                let refusal = Reply::foreign(round.since, round.questions.len());
+                let frame = link.ask(&PeerRequest::Leases(round), Lane::Live, WAIT_LIMIT).await;
+                frame.or_else(|| link.take_mismatch().then_some(PeerFrame::Leases(refusal)))
+            }
         };
         let PeerFrame::Leases(reply) = frame? else { return None };
         Some(reply)
@@ -115,8 +117,8 @@ impl Authority {
     fn take_reply(&self, way: &Way, (round, asked): (Round, Moment), reply: Reply) -> bool {
         let mut table = self.lines.table.write();
         let Some(line) = table.line_mut(way) else { return false };
+        (line.is_failing, line.time) = (false, reply.time);
         let news = line.exchange.handle((round.questions, asked), reply);
-        line.is_failing = false;
         // Answers that had grown old count again.
         let is_back =
             line.replied.replace(asked).is_some_and(|it| it.age(&self.replica.host) >= LEASE);
@@ -132,18 +134,17 @@ impl Authority {
         !news.is_empty()
     }
 
-    fn take_failure(&self, way: &Way, silence: Duration) -> bool {
+    fn take_failure(&self, way: &Way, silence: Duration) {
         let mut table = self.lines.table.write();
         let is_new =
             way.0 == Role::Witness && silence >= SILENCE_MAX && !table.silent.contains_key(&way.1);
-        let Some(line) = table.line_mut(way) else { return false };
+        let Some(line) = table.line_mut(way) else { return };
         line.is_failing = true;
         if is_new && self.named_witness().is_none() {
             let groups = Vec::from_iter(line.subjects.values().map(|it| it.0));
             table.silent.insert(way.1.clone(), Moment::now(&self.replica.host));
             self.mark_stale(&mut table, groups);
         }
-        false
     }
 
     /// A request waits for the lease of `group`, so its questions go first, and at once unless they were just asked.

@@ -17,7 +17,7 @@ fn branch(shard: &Shard) -> Result<u64, Unavailable> {
 pub async fn current(shard: &Shard) -> Result<Arc<View>, Unavailable> {
     let (view, branch) = (shard.confirmed_view().await?, branch(shard)?);
     let leases = &view.leases;
-    if leases.branch == branch || leases.standbys.is_empty() && leases.witnesses.is_empty() {
+    if leases.branch == branch || !leases.has_words() {
         return Ok(view);
     }
     shard.propose(&Command::Leases { branch, steps: Vec::new() }).await?;

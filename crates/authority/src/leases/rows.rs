@@ -89,6 +89,7 @@ pub async fn follow_rows(authority: Arc<Authority>, shard: Shard) {
             table.silent.retain(|_, found| found.age(&authority.replica.host) < 2 * SILENCE_MAX);
             Some((
                 is_leader,
+                authority.has_say(),
                 authority.named_witness(),
                 Vec::from_iter(table.silent.keys().cloned()),
             ))
@@ -168,17 +169,14 @@ impl Authority {
             }
         }
         let (row, known) = (leases.standbys.get(&group), view.directory.get(&group));
-        if let Some((row, known)) = row.zip(known) {
+        // A row that has gone back to before its rescue would release the word.
+        if let Some((row, known)) = row.zip(known).filter(|_| self.has_say()) {
             let authority = authority_of(view, group);
             let is_appointed = known.chain.appointment() == Some(row.appointment);
             let outputs = row
                 .standby
                 .poll(is_appointed, table.heard(&self.replica.host, (row.id, authority)));
-            let before = wishes.questions.len();
             wishes.add((row.id, (group, row.appointment), authority), outputs, LeaseStep::Standby);
-            if !is_appointed && row.standby.attempt().is_none() {
-                wishes.questions.truncate(before);
-            }
             let overdue = row.standby.attempt().filter(|_| is_overdue(row, now));
             wishes.steps.extend(
                 overdue.map(|it| LeaseStep::Standby(group, row.id, StandbyInput::Cancel(it))),
@@ -199,7 +197,7 @@ impl Authority {
             }
             // The lease must be here by the switch. Until the promise a home could time the copy by these calls.
             Phase::Incoming(copy) => {
-                let witness = terms.witness.clone().filter(|_| copy.ready.is_some());
+                let witness = row.holder.third().cloned().filter(|_| copy.ready.is_some());
                 let parties = [Party::Standby].into_iter().chain(witness.map(Party::Witness));
                 parties.map(|party| Output::Ask(party, Question::Peek)).collect()
             }

@@ -25,7 +25,7 @@ impl Authority {
     fn without_lease<'a>(&self, view: &'a View) -> Vec<(GroupId, &'a HolderRow)> {
         let table = self.lines.table.read();
         let has_asked = |row: &HolderRow| {
-            let witness = row.holder.terms().witness.iter().map(|it| (Role::Witness, it));
+            let witness = row.holder.third().into_iter().map(|it| (Role::Witness, it));
             witness.chain([(Role::Standby, &row.standby)]).all(|way| {
                 table.line(way).is_some_and(|line| {
                     line.is_failing || line.exchange.heard(row.id, |_| true).is_some()

@@ -1,104 +1,82 @@
-//! Whether this server may declare a loss, by what it holds and has heard.
+//! Reads the [facts](Facts) of a stopped group from a view and a chain.
 
 use std::sync::Arc;
 
-use guildhall_machine::{Group, Known, NoCopy};
-use guildhall_protocol::{GroupId, LossOrder, PublicKey, Signed};
-
-use super::{Risk, Run};
-use crate::Reopening;
-use crate::stored_loss::lacks_settlement;
+use guildhall_machine::{Group, Known, NoCopy, View};
+use guildhall_protocol::{LossOrder, PublicKey, Signed};
+use guildhall_tenure::loss::{Facts, Refusal, Seat};
 
 /// What a loss may rest on.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone)]
 pub enum Basis {
-    /// The owner's order alone. A former owner's must not set off the standing order.
-    Order,
-    /// The standing order, or the owner's. One that takes a group from another server may be from an
-    /// outage long over, so it counts only while nobody answers, and never for a rescue.
+    /// This order alone. A former owner's must not set off the standing order.
+    Order(Arc<Signed<LossOrder>>),
+    /// The standing order, or a filed one for a group that is this server's.
     Own,
-    /// Either, for a group that the operator has named.
-    Any,
+    /// Any that is filed, for a group that the operator has named.
+    Filed,
     /// The rescue that the owner has signed ahead.
     Ahead,
 }
 
-/// A copy, and the chain and the order by which it may go on.
+/// A copy, and the chain and the order by which it would go on.
 pub struct Grounds {
     pub copy: Arc<Group>,
     pub known: Known,
-    own: PublicKey,
+    pub facts: Facts,
+}
+
+/// A plain loss could outrank the rival, and make two servers take turns.
+pub fn lacks_settlement(known: &Known) -> bool {
+    known.is_disputed() && known.order.as_ref().is_none_or(|it| it.value.settles.is_none())
 }
 
 impl Grounds {
-    /// Whether the loss takes the group from another server.
-    pub fn is_foreign(&self) -> bool {
-        self.known.chain.current().server != self.own
-    }
-
-    /// Whether this server does so from its copy as the standby. Any other order chooses between branches
-    /// that have parted, or names an old copy.
-    pub fn is_rescue(&self) -> bool {
-        let is_plain = |it: &Arc<Signed<LossOrder>>| {
-            it.value.settles.is_none() && it.value.overrules.is_none()
+    /// `None` if the group is not stopped at the `own` server.
+    pub fn of(view: &View, mut known: Known, own: PublicKey, basis: &Basis) -> Option<Self> {
+        let group = known.chain.group();
+        let copy = view.stopped(group)?.clone();
+        let is_filed = !known.is_disputed()
+            && view.stored_losses.get(&group).is_some_and(|it| it.chain == known.chain);
+        known.order = match basis {
+            Basis::Order(order) => Some(order.clone()).filter(|it| known.chain.awaits(&it.value)),
+            Basis::Own => known.order.take().filter(|_| known.chain.current().server == own),
+            Basis::Filed => known.order.take(),
+            Basis::Ahead => view.leases.rescue_ahead(&known.chain).cloned(),
         };
-        self.is_foreign()
-            && self.copy.tenure.following.is_some()
-            && self.known.chain.provisions().standby == Some(self.own)
-            && self.known.order.as_ref().is_some_and(is_plain)
-    }
-}
-
-impl Run<'_> {
-    /// `None` if `group` is not stopped here.
-    pub(super) fn grounds(
-        &self,
-        group: GroupId,
-        basis: Basis,
-    ) -> Option<Result<Grounds, Reopening>> {
-        let replica = &self.authority.replica;
-        let (view, own) = (replica.shard(group).view(), replica.config.key.public());
-        let (copy, mut known) =
-            (view.stopped(group)?.clone(), Known::clone(&*replica.known(group)?));
-        match basis {
-            Basis::Own if known.chain.current().server != own && self.risk == Risk::None => {
-                known.order = None
-            }
-            Basis::Ahead => {
-                known.order = view
-                    .leases
-                    .orders
-                    .get(&group)
-                    .filter(|it| known.chain.awaits(&it.value))
-                    .cloned();
-                if known.order.is_none() {
-                    return Some(Err(Reopening::NeedsOwner { owner: known.chain.owner() }));
-                }
-            }
-            _ => {}
-        }
-        let is_overruled = known.order.as_ref().is_some_and(|it| it.value.overrules.is_some());
-        let is_outranked = known.order.is_none() && known.chain.only_outranks(&copy.tenure.chain);
-        if is_outranked && (self.risk == Risk::None || basis == Basis::Order) {
-            return Some(Err(Reopening::Objections));
-        }
-        if is_overruled || is_outranked {
+        let order = known.order.clone();
+        let order = order.as_ref().map(|it| &it.value);
+        let is_outranked = order.is_none() && known.chain.only_outranks(&copy.tenure.chain);
+        if is_outranked || order.is_some_and(|it| it.overrules.is_some()) {
             let rival_loss = known.rival_loss.max(known.chain.current().loss);
             known = Known { rival_loss, order: known.order, ..copy.tenure.chain.clone().into() };
         }
-        let (chain, is_ordered) = (&known.chain, known.order.is_some());
-        let (may_declare, server) =
-            (copy.may_declare_loss(chain, own, is_ordered), chain.current().server);
-        Some(Err(match view.copy_for(chain) {
-            Err(NoCopy::NotHeld) => return None,
-            _ if lacks_settlement(&known) => Reopening::Disputed,
-            _ if !may_declare && server != own => Reopening::Elsewhere { server },
-            Err(NoCopy::OtherBranch) => Reopening::OtherBranch,
-            Err(NoCopy::Torn) => Reopening::Torn,
-            Ok(_) if !may_declare || basis == Basis::Order && !is_ordered => {
-                Reopening::NeedsOwner { owner: chain.owner() }
+        let chain = &known.chain;
+        let seat = match order {
+            _ if chain.current().server == own => Seat::Authority,
+            Some(it) if it.settles.is_some() || it.overrules.is_some() => Seat::Chosen,
+            _ if !copy.tenure.is_copy() => Seat::Chosen,
+            _ if chain.provisions().standby == Some(own) => Seat::Standby,
+            _ if copy.tenure.following.is_none() => Seat::Target,
+            _ => Seat::Chosen,
+        };
+        let flaw = match view.copy_for(chain) {
+            // Only the owner chooses an earlier copy.
+            Ok(_)
+                if matches!(basis, Basis::Ahead)
+                    && (seat == Seat::Chosen || !copy.is_for_rescue(chain, own)) =>
+            {
+                Some(Refusal::Torn)
             }
-            Ok(_) => return Some(Ok(Grounds { copy, known, own })),
-        }))
+            Ok(_) => None,
+            Err(NoCopy::NotHeld) => return None,
+            Err(NoCopy::OtherBranch) => Some(Refusal::OtherBranch),
+            Err(NoCopy::Torn) => Some(Refusal::Torn),
+        };
+        let has_right = copy.may_declare_loss(chain, own, order.is_some())
+            && (order.is_some() || matches!(basis, Basis::Own | Basis::Filed));
+        let is_disputed = lacks_settlement(&known);
+        let facts = Facts { seat, has_right, is_outranked, is_disputed, flaw, is_filed };
+        Some(Self { copy, known, facts })
     }
 }

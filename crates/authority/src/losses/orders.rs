@@ -4,193 +4,210 @@ use std::sync::Arc;
 
 use guildhall_machine::{Group, Halt, Known, LeaseStep, Phase, View};
 use guildhall_protocol::{
-    ChainPart, CopyChoice, Cosignature, Frame, GroupId, LossOrder, Problem, Signed,
+    Chain, ChainPart, Claim, CopyChoice, Cosignature, Frame, LossOrder, Problem, Reopen, Signed,
 };
 use guildhall_replica::{Answer, COMMAND_BYTES, Floor, Load, bad_request};
 use tokio::sync::oneshot;
 
+use super::Risk;
 use super::grounds::Basis;
-use super::{Risk, Run};
+use super::run::Run;
 use crate::cosignatures::has_phrase;
 use crate::leases::log;
 use crate::{Authority, Reopening};
 
+/// What an order to go on comes to, by a view and the chains alone.
+enum Weighed<'a> {
+    NotAllowed,
+    /// The same to the owner, who must not know of the copy. Its operator may use the order.
+    Veiled,
+    /// It is not the one that is due after this branch, which the owner may not know.
+    Stale(Known),
+    /// The group may go on from this copy.
+    Due(&'a Arc<Group>),
+}
+
+/// What this server has filed or holds of the chain, and that with what the owner has `shown`.
+fn chains(
+    view: &View,
+    filed: Option<Arc<Known>>,
+    order: &LossOrder,
+    shown: &ChainPart,
+) -> Option<[Known; 2]> {
+    // The chain of a handoff's copy is not in the directory.
+    let held = view.stopped(order.group).map(|it| Known::from(it.tenure.chain.clone()));
+    let ours = match filed {
+        Some(filed) => held.and_then(|it| filed.improved_by(&it)).unwrap_or(Known::clone(&filed)),
+        None => held?,
+    };
+    let shown = Known::from_part(Some(&ours), order.group, shown);
+    let known = shown.and_then(|it| ours.improved_by(&it)).unwrap_or(ours.clone());
+    Some([ours, known])
+}
+
+/// The order that `request` must be, unless it overrules, and what shows that it is the owner's.
+fn plain(chain: &Chain, Reopen { order, choice, .. }: &Reopen) -> (LossOrder, Claim) {
+    let (server, settles) = (order.value.server, order.value.settles.clone());
+    let lasting = chain.lasting_order().filter(|_| *choice == CopyChoice::RescueAhead);
+    let plain = lasting.unwrap_or(LossOrder { settles, ..chain.loss_order(server) });
+    let claim = order.claim(plain.giver(chain).1);
+    (plain, claim)
+}
+
+/// Only a copy can tell whether the `owner`'s first key needs her phrase.
+fn lacks_phrase(
+    copy: &Group,
+    (plain, claim): &(LossOrder, Claim),
+    chain: &Chain,
+    cosignature: Option<Cosignature>,
+) -> bool {
+    claim.key == plain.giver(chain).0 && !has_phrase(copy, claim.key, claim.digest, cosignature)
+}
+
+/// `is_signed` says whether the claim of [`plain`] holds.
+fn weigh<'a>(
+    view: &'a View,
+    [ours, known]: &[Known; 2],
+    request: &Reopen,
+    is_signed: bool,
+) -> Weighed<'a> {
+    let (Reopen { order: Signed { value: order, .. }, choice, .. }, chain) =
+        (request, &known.chain);
+    let (own, given) = (order.server, plain(chain, request));
+    let settles = given.0.settles.as_deref();
+    // A tenure that serves stops once a better branch is filed, or by a settlement.
+    let governs = view.groups.get(&ours.tenure()).filter(|it| it.tenure.governs());
+    let served =
+        governs.filter(|it| settles.is_some() || it.tenure.chain.contest(chain).is_better());
+    let is_owners = is_signed && settles.is_none_or(|it| chain.admits_settlement(it));
+    // A copy may be kept for a hidden circle alone, so others are answered as if there were none.
+    let copy = view.stopped(order.group).or(served).filter(|_| is_owners);
+    let Some(copy) = copy.filter(|it| !it.tenure.is_veiled()) else {
+        let is_due = *order == given.0 && (governs.is_none() || served.is_some());
+        let is_hers =
+            |it: &Arc<Group>| !lacks_phrase(it, &given, chain, request.cosignature.clone());
+        return match is_due {
+            true if *choice == CopyChoice::Named && copy.is_some_and(is_hers) => Weighed::Veiled,
+            true => Weighed::NotAllowed,
+            false => Weighed::Stale(known.clone()),
+        };
+    };
+    let is_ahead = *choice == CopyChoice::RescueAhead;
+    let due = match settles.is_some() || is_ahead {
+        true => given.0.clone(),
+        false => chain.loss_order_for(own, &copy.tenure.chain),
+    };
+    let branch = if due.overrules.is_some() { &copy.tenure.chain } else { chain };
+    if *order != due {
+        return Weighed::Stale(Known::new(branch.clone(), known.card.clone()));
+    }
+    let is_allowed = match choice {
+        CopyChoice::Named => true,
+        CopyChoice::Newest(_) => !copy.tenure.is_former_standbys() || chain.current().server == own,
+        CopyChoice::Rescue | CopyChoice::Kept { .. } => copy.is_for_rescue(chain, own),
+        CopyChoice::RescueAhead => chain.provisions().standby == Some(own),
+    };
+    let is_sound = copy.may_declare_loss(branch, own, true)
+        && !lacks_phrase(copy, &given, chain, request.cosignature.clone())
+        && due.overrules.is_none_or(|left| branch.admits_overruling(&left))
+        && !copy.is_unfinished_copy();
+    if is_allowed && is_sound { Weighed::Due(copy) } else { Weighed::NotAllowed }
+}
+
 impl Authority {
-    /// Files the owner's order, and carries it out. If that fails, the operator can still use it by naming
-    /// the group. If what is held here is of a rival branch, the answer is that branch,
-    /// so that the owner can order the group to go on along it.
-    pub async fn reopen(
-        self: &Arc<Self>,
-        chain: ChainPart,
-        order: Signed<LossOrder>,
-        cosignature: Option<Cosignature>,
-        choice: CopyChoice,
-    ) -> Answer<Frame> {
-        let (replica, group, own) = (&self.replica, order.value.group, order.value.server);
-        if own != replica.config.key.public() {
+    /// Carries out the owner's order, and answers with the chain. If what is held here is of a rival
+    /// branch, the answer is that branch, so that she can order the group to go on along it.
+    pub async fn reopen(self: &Arc<Self>, request: Reopen) -> Answer<Frame> {
+        let (replica, order) = (&self.replica, &request.order.value);
+        let (group, shard) = (order.group, replica.shard(order.group));
+        if order.server != replica.config.key.public() {
             return Err(bad_request("the order names another server"));
         }
         let ticket = replica.admission.admit(vec![Load::Errands])?;
-        let risk = if choice == CopyChoice::RescueRiskingFork { Risk::Fork } else { Risk::None };
-        let view = replica.shard(group).confirmed_view().await?;
-        // The chain of a handoff's copy is not in the directory.
-        let held = view.stopped(group).map(|it| Known::from(it.tenure.chain.clone()));
-        let ours = match replica.known(group) {
-            Some(ours) => held.and_then(|it| ours.improved_by(&it)).map_or(ours, Arc::new),
-            None => Arc::new(held.ok_or(Problem::UnknownGroup)?),
-        };
-        let shown = Known::from_part(Some(&ours), group, &chain);
-        let mut known = shown.and_then(|it| ours.improved_by(&it)).unwrap_or((*ours).clone());
-        // A tenure that serves stops once a better branch is filed, or by a settlement.
-        let settles = order.value.settles.clone();
-        let served = view.groups.get(&ours.tenure()).filter(|it| it.tenure.governs());
-        let governs = served.is_some();
-        let served = served
-            .filter(|it| settles.is_some() || it.tenure.chain.contest(&known.chain).is_better());
-        if choice == CopyChoice::RescueAhead {
-            self.keep_rescue(&view, &known, (order, cosignature)).await?;
-        } else if view.filed_loss(group) == Some(&known.chain) && settles.is_none() {
-            self.run_for_owner(group, risk, ticket).await?;
+        let view = shard.confirmed_view().await?;
+        let chains = chains(&view, replica.known(group), order, &request.chain);
+        let chains = chains.ok_or(Problem::UnknownGroup)?;
+        let known = &chains[1];
+        if view.filed_loss(group) == Some(&known.chain) && order.settles.is_none() {
+            answer_owner(self.begin_stored_loss(&known.chain).await)?;
         } else {
-            let plain = LossOrder { settles, ..known.chain.loss_order(own) };
-            let (owner, owner_key) = plain.giver(&known.chain);
-            let claim = order.claim(owner_key);
-            let is_owners = replica.signatures.holds(group, claim).await
-                && plain.settles.as_ref().is_none_or(|it| known.chain.admits_settlement(it));
-            // A copy may be kept for a hidden circle alone, so others are answered as if there were none.
-            let copy = view.stopped(group).or(served).filter(|_| is_owners);
-            let Some(copy) = copy.filter(|it| !it.tenure.is_veiled()) else {
-                if let Some(copy) =
-                    copy.filter(|_| order.value == plain && choice == CopyChoice::Named)
-                {
-                    self.keep_for_operator(copy, &known, (order.clone(), cosignature));
+            let is_signed = replica.signatures.holds(group, plain(&known.chain, &request).1).await;
+            match weigh(&view, &chains, &request, is_signed) {
+                Weighed::Stale(branch) => return Ok(Frame::Chain(replica.chain_part(&branch, 0))),
+                Weighed::Due(copy) if replica.config.can_govern() => {
+                    self.obey((&view, copy), known.clone(), request, ticket).await?;
                 }
-                if order.value == plain && (!governs || served.is_some()) {
+                Weighed::Veiled => {
+                    // The answer does not wait for this, which she could time.
+                    let (own, order) = (replica.clone(), Some(request.order.into()));
+                    let known = Known { order, ..known.clone() };
+                    replica.spawn(async move { _ = own.file(&known).await });
                     return Err(Problem::NotAllowed.into());
                 }
-                return Ok(Frame::Chain(replica.chain_part(&known, 0)));
-            };
-            let due = match plain.settles {
-                None => known.chain.loss_order_for(own, &copy.tenure.chain),
-                Some(_) => plain,
-            };
-            let branch =
-                if due.overrules.is_some() { &copy.tenure.chain } else { &known.chain }.clone();
-            if order.value != due {
-                return Ok(Frame::Chain(replica.chain_part(&Known::new(branch, known.card), 0)));
-            }
-            let is_rescue = !matches!(choice, CopyChoice::Named | CopyChoice::Newest(_));
-            let is_passed_over =
-                copy.tenure.is_former_standbys() && known.chain.current().server != own;
-            if !replica.config.can_govern()
-                || !copy.may_declare_loss(&branch, own, true)
-                || claim.key == owner && !has_phrase(copy, claim.key, claim.digest, cosignature)
-                || due.overrules.is_some_and(|left| !branch.admits_overruling(&left))
-                || copy.is_unfinished_copy()
-                || is_passed_over && matches!(choice, CopyChoice::Newest(_))
-                || is_rescue && !copy.is_for_rescue(&known.chain, own)
-            {
-                return Err(Problem::NotAllowed.into());
-            }
-            // It would stop a server that works, for one that will not serve the group.
-            if is_rescue {
-                view.check_member(group, known.chain.owner())?;
-            }
-            if let CopyChoice::Newest(standby) = &choice {
-                self.become_newest(copy, &known.chain, standby.as_ref()).await?;
-            }
-            if let CopyChoice::Kept { rival_loss } = choice {
-                known.rival_loss = known.rival_loss.max(rival_loss);
-            }
-            known.order = Some(Arc::new(order));
-            // Such a tenure has every commit of its branch, so no witness knows better.
-            let is_whole = copy.tenure.chain == known.chain
-                && (copy.tenure.governs()
-                    || matches!(copy.tenure.phase, Phase::Halted(Halt::Disputed)));
-            if is_whole {
-                answer_owner(self.declare_loss(copy, known, None).await)?;
-            } else {
-                replica.file(&known).await?;
-                self.run_for_owner(group, risk, ticket).await?;
+                _ => return Err(Problem::NotAllowed.into()),
             }
         }
-        Ok(Frame::Chain(replica.chain_part(&replica.known(group).unwrap_or(ours), 0)))
+        Ok(Frame::Chain(replica.chain_part(replica.known(group).as_deref().unwrap_or(known), 0)))
     }
 
-    /// Keeps a rescue that the owner has signed ahead, for the operator. It stores nothing if `known` has
-    /// records that the order must come after, which the answer then shows.
-    async fn keep_rescue(
+    async fn obey(
         self: &Arc<Self>,
-        view: &View,
-        known: &Known,
-        (order, cosignature): (Signed<LossOrder>, Option<Cosignature>),
-    ) -> Answer<()> {
-        let (replica, chain, LossOrder { group, server, .. }) =
-            (&self.replica, &known.chain, order.value.clone());
-        if order.value != chain.loss_order(server) {
-            return Ok(());
-        }
-        let claim = order.claim(chain.provisions().owner_key);
-        // Only a copy can tell whether her first key needs her phrase.
-        let is_hers = |copy| {
-            claim.key != chain.owner() || has_phrase(copy, claim.key, claim.digest, cosignature)
-        };
-        if chain.provisions().standby != Some(server)
-            || !replica.signatures.holds(group, claim).await
-            || !view
-                .stopped(group)
-                .filter(|it| !it.is_unfinished_copy())
-                .map(Arc::as_ref)
-                .is_some_and(is_hers)
-        {
-            return Err(Problem::NotAllowed.into());
-        }
-        let _booking = replica.space.book(Floor::Additions, COMMAND_BYTES).await?;
-        if replica.filed(group).is_none_or(|filed| filed.chain.last() != chain.last()) {
-            replica.file(known).await?;
-        }
-        Ok(log::commit(replica.shard(group), vec![LeaseStep::Keep(order.into())]).await?)
-    }
-
-    /// Files an order for a veiled `copy`. The owner's answer does not wait for that, which she could time.
-    fn keep_for_operator(
-        &self,
-        copy: &Group,
-        known: &Known,
-        (order, cosignature): (Signed<LossOrder>, Option<Cosignature>),
-    ) {
-        let (replica, claim) =
-            (self.replica.clone(), order.claim(known.chain.provisions().owner_key));
-        if claim.key != known.chain.owner()
-            || has_phrase(copy, claim.key, claim.digest, cosignature)
-        {
-            let known = Known { order: Some(Arc::new(order)), ..known.clone() };
-            self.replica.spawn(async move { _ = replica.file(&known).await });
-        }
-    }
-
-    /// Carries out the order that is filed, even if the owner hangs up.
-    async fn run_for_owner(
-        self: &Arc<Self>,
-        group: GroupId,
-        risk: Risk,
+        (view, copy): (&View, &Group),
+        mut known: Known,
+        Reopen { order, choice, risks_fork, clock, .. }: Reopen,
         ticket: impl Send + 'static,
     ) -> Answer<()> {
-        let (authority, (send, outcome)) = (self.clone(), oneshot::channel());
-        self.replica.spawn(async move {
-            let _ticket = ticket;
-            let _ = send.send(Run::new(&authority, risk).go_on(group, Basis::Order).await);
+        let (replica, group) = (&self.replica, known.chain.group());
+        match choice {
+            CopyChoice::RescueAhead => {
+                let _booking = replica.space.book(Floor::Additions, COMMAND_BYTES).await?;
+                if replica.filed(group).is_none_or(|it| it.chain.last() != known.chain.last()) {
+                    replica.file(&known).await?;
+                }
+                let step = LeaseStep::Keep(known.chain.provisions().owner_key, order.into());
+                return Ok(log::commit(replica.shard(group), vec![step]).await?);
+            }
+            CopyChoice::Newest(standby) => {
+                self.become_newest(copy, &known.chain, standby.as_ref()).await?
+            }
+            CopyChoice::Named => {}
+            // It would stop a server that works, for one that will not serve the group.
+            CopyChoice::Rescue => view.check_member(group, known.chain.owner())?,
+            CopyChoice::Kept { rival_loss } => {
+                view.check_member(group, known.chain.owner())?;
+                known.rival_loss = known.rival_loss.max(rival_loss);
+            }
+        }
+        let order = Arc::new(order);
+        // One that takes a group from another server must not outlast its call, unless that has forked already.
+        let is_kept =
+            known.chain.current().server == order.value.server || order.value.settles.is_some();
+        known.order = is_kept.then(|| order.clone());
+        // Such a tenure has every commit of its branch, so no witness knows better.
+        if copy.tenure.chain == known.chain
+            && (copy.tenure.governs() || matches!(copy.tenure.phase, Phase::Halted(Halt::Disputed)))
+        {
+            return answer_owner(
+                self.declare_loss(copy, Known { order: Some(order), ..known }, None).await,
+            );
+        }
+        replica.file(&known).await?;
+        // A rescue must end, or be cancelled, even if its caller has gone.
+        let (authority, (send, outcomes)) = (self.clone(), oneshot::channel());
+        replica.spawn(async move {
+            let (_ticket, risk) = (ticket, if risks_fork { Risk::Fork } else { Risk::None });
+            let run = Run::new(&authority, Basis::Order(order), risk).ordered_at(clock);
+            let _ = send.send(run.go_on(vec![group]).await);
         });
-        outcome.await.or(Err(Problem::Unavailable))?.map_or(Ok(()), answer_owner)
+        outcomes.await.or(Err(Problem::Unavailable))?.pop().map_or(Ok(()), |it| answer_owner(it.1))
     }
 }
 
 fn answer_owner(outcome: Reopening) -> Answer<()> {
     match outcome {
-        Reopening::NoAnswer
-        | Reopening::Unfenced { .. }
-        | Reopening::Objections
-        | Reopening::OldOrder => Err(Problem::Stopped)?,
+        Reopening::NoAnswer | Reopening::Unfenced { .. } | Reopening::Objections => {
+            Err(Problem::Stopped)?
+        }
         Reopening::OtherBranch | Reopening::Torn | Reopening::ChainFull | Reopening::OneReplica => {
             Err(Problem::NotAllowed)?
         }

@@ -153,8 +153,7 @@ impl Client {
 
     pub(crate) async fn call(&self, link: &Link, request: &Request) -> Result<Frame, Error> {
         // The server may have to wait until the one that it replaces can confirm nothing more.
-        let wait =
-            if matches!(request, Request::Reopen { .. }) { LEASE_END } else { Duration::ZERO };
+        let wait = if matches!(request, Request::Reopen(_)) { LEASE_END } else { Duration::ZERO };
         self.call_within(self.options().time_limit.saturating_add(wait), link, request).await
     }
 
@@ -167,8 +166,7 @@ impl Client {
         let outage_limit = self.options().outage_limit;
         let (began, body) = (Instant::now(), request.to_bytes());
         // A second replica might carry the order out after the first has said that it could not.
-        let hedge =
-            if matches!(request, Request::Reopen { .. }) { Hedge::Never } else { Hedge::Late };
+        let hedge = if matches!(request, Request::Reopen(_)) { Hedge::Never } else { Hedge::Late };
         let mut failures = 0;
         loop {
             let left = time_limit.saturating_sub(began.elapsed());

@@ -1,4 +1,4 @@
-//! The owner, or any member, carries the end of a handoff between two servers that have lost contact.
+//! The owner, any member or a newcomer carries the end of a handoff between two servers that have lost contact.
 
 use std::sync::Arc;
 
@@ -16,6 +16,8 @@ enum Carrier {
     Owner,
     /// One begins at the source, which gives nothing unless it is parted from the target.
     Member,
+    /// The same, by the key of an invite.
+    Newcomer,
 }
 
 impl Group {
@@ -84,7 +86,9 @@ impl Group {
         (is_due && !std::mem::replace(&mut self.finder().is_carrying, true)).then_some(())?;
         let group = self.clone();
         tokio::spawn(async move {
-            group.carry(Carrier::Member, last.number, &target).await;
+            if group.carry(Carrier::Member, last.number, &target).await.is_none() {
+                group.carry(Carrier::Newcomer, last.number, &target).await;
+            }
             group.finder().is_carrying = false;
         });
         Some(())
@@ -94,7 +98,7 @@ impl Group {
         let link = self.client().link(target);
         let mut brought = match carrier {
             Carrier::Owner => None,
-            Carrier::Member => Some(self.fetch_parcel(carrier, tenure, None).await?),
+            _ => Some(self.fetch_parcel(carrier, tenure, None).await?),
         };
         for _ in 0..PARCEL_ROUNDS_MAX {
             let holdings = match self.deliver(carrier, &link, tenure, brought).await? {
@@ -141,12 +145,14 @@ impl Group {
         tenure: u32,
         parcel: Option<Parcel>,
     ) -> Option<Frame> {
-        let member = (carrier == Carrier::Member).then(|| self.client().user());
+        let key = match carrier {
+            Carrier::Owner => self.client().owner_key(&*self.chain()?).ok()?.clone(),
+            Carrier::Member => self.client().keyring().first().clone(),
+            Carrier::Newcomer => self.finder().invite.clone()?,
+        };
+        let member = (carrier != Carrier::Owner).then(|| key.public());
         let delivery = Delivery { server: link.server(), group: self.id(), tenure, parcel, member };
-        let request = Request::Deliver(match carrier {
-            Carrier::Owner => self.client().owner_key(&*self.chain()?).ok()?.sign(delivery),
-            Carrier::Member => self.client().keyring().first().sign(delivery),
-        });
+        let request = Request::Deliver(key.sign(delivery));
         // The source first waits for the target.
         let limit = self.client().options().time_limit.saturating_add(WAIT_LIMIT);
         let answer = self.client().call_within(limit, link, &request).await;

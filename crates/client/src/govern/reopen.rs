@@ -4,30 +4,48 @@ use std::sync::Arc;
 
 use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{
-    Chain, ChainPart, CopyChoice, Frame, Hint, Problem, Provision, Refusal, Request, Tenure,
+    Chain, ChainPart, CopyChoice, Frame, Hint, LossOrder, Problem, Provision, Refusal, Reopen,
+    Request, Tenure, Time,
 };
 
 use crate::{Error, Group, Incident, Link};
+
+/// Which copy an order means, and whether it risks a fork.
+pub(crate) type Choice = (CopyChoice, bool);
 
 impl Group {
     /// As the owner, has a stopped group go on from the copy that `server` holds, by a declared loss.
     /// That is any server that has governed it or has promised to take it, and by default the last.
     /// Returns the tenure that serves. If one does already, nothing is ordered.
     ///
-    /// [`Error::Stopped`] means that no witness has answered that server. It then keeps the order
-    /// for its operator. With no `server`, it is declined with [`Problem::OlderCopy`] if the group's
+    /// [`Error::Stopped`] means that no witness has answered that server, or that it is a handoff's
+    /// target, which cannot stop its source. With no `server`, it is declined with [`Problem::OlderCopy`] if the group's
     /// standby has more, or does not answer.
     pub async fn reopen(&self, server: Option<&Hint>) -> Result<Tenure, Error> {
+        self.order_reopening(server, false).await
+    }
+
+    /// The same where that gives [`Error::Stopped`]. **If the group is still served elsewhere, it then has
+    /// two histories.**
+    pub async fn reopen_risking_fork(&self, server: Option<&Hint>) -> Result<Tenure, Error> {
+        self.order_reopening(server, true).await
+    }
+
+    async fn order_reopening(
+        &self,
+        server: Option<&Hint>,
+        risks_fork: bool,
+    ) -> Result<Tenure, Error> {
         let standby = || self.known_hint(self.chain()?.provisions().standby?);
         let choice = server.map_or_else(|| CopyChoice::Newest(standby()), |_| CopyChoice::Named);
-        self.order_loss_if_stopped(server, choice).await
+        self.order_loss_if_stopped(server, (choice, risks_fork)).await
     }
 
     /// Returns the tenure that serves, or else [orders a loss](Self::order_loss).
     pub(crate) async fn order_loss_if_stopped(
         &self,
         server: Option<&Hint>,
-        choice: CopyChoice,
+        choice: Choice,
     ) -> Result<Tenure, Error> {
         server.into_iter().for_each(|server| self.add_hint(server.clone()));
         let probed = match server {
@@ -52,7 +70,7 @@ impl Group {
         &self,
         link: Arc<Link>,
         mut chain: Arc<Chain>,
-        choice: CopyChoice,
+        choice: Choice,
     ) -> Result<Tenure, Error> {
         // The order goes to one replica alone, so this finds one that answers. The target of
         // a handoff may not know the chain.
@@ -65,14 +83,7 @@ impl Group {
                 return Err(Refusal::NotAllowed.into());
             }
             let due = chain.loss_order_for(link.server(), &copy);
-            let order = self.client().owner_key(&chain)?.sign(due.clone());
-            let cosignature = self.client().keyring().cosign_with_phrase(&due)?;
-            let request = Request::Reopen {
-                chain: chain.part(0, None),
-                order,
-                cosignature,
-                choice: choice.clone(),
-            };
+            let request = self.loss_request([&*chain; 2], &due, choice.clone())?;
             let part = self.chain_from(&link, &request).await?;
             let rival = chain.rival(&part).filter(|it| !chain.contest(it).is_better());
             if let Some(rival) = rival.filter(|_| due.overrules.is_none()) {
@@ -92,6 +103,24 @@ impl Group {
             }
             copy = chain.clone();
         }
+    }
+
+    /// The request that brings the order `due` to its server, with `chain`. The owner of `hers` signs.
+    pub(crate) fn loss_request(
+        &self,
+        [chain, hers]: [&Chain; 2],
+        due: &LossOrder,
+        (choice, risks_fork): Choice,
+    ) -> Result<Request, Error> {
+        let client = self.client();
+        Ok(Request::Reopen(Reopen {
+            chain: chain.part(0, None),
+            order: client.owner_key(hers)?.sign(due.clone()),
+            cosignature: client.keyring().cosign_with_phrase(due)?,
+            choice,
+            risks_fork,
+            clock: client.clock().wall().as_secs() as Time,
+        }))
     }
 
     /// As the owner, gives or withdraws the standing order, by which the group's server can declare

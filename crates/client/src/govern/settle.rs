@@ -84,11 +84,9 @@ impl Group {
         let (owner, key) = due.giver(&kept);
         let is_hers = |it: &&Chain| (it.owner(), it.provisions().owner_key) == (owner, key);
         let hers = rivals.iter().chain([&kept]).find(is_hers).filter(|_| owner == client.user());
-        let order = client.owner_key(hers.ok_or(Refusal::NotAllowed)?)?.sign(due.clone());
         let rival_loss = rivals.iter().map(|it| it.current().loss).max().unwrap_or(0);
-        let (chain, cosignature) = (kept.part(0, None), client.keyring().cosign_with_phrase(&due)?);
-        let request =
-            Request::Reopen { chain, order, cosignature, choice: CopyChoice::Kept { rival_loss } };
+        let (hers, choice) = (hers.ok_or(Refusal::NotAllowed)?, CopyChoice::Kept { rival_loss });
+        let request = self.loss_request([&kept, hers], &due, (choice, false))?;
         let part = self.chain_from(&client.link(hint), &request).await?;
         let chain = Chain::verify(self.id(), &part.records)
             .map_err(|error| Error::of_check(server, error.into()))?;

@@ -107,22 +107,18 @@ impl Group {
         self.chain().is_some_and(is_done).then_some(()).ok_or(Refusal::StaleChain.into())
     }
 
-    /// As the owner, lets the standby's operator rescue the group at any time, until her next record in the
-    /// chain, such as a handoff. [`Error::Declined`] says that the copy is not whole yet.
+    /// As the owner, lets the standby's operator rescue the group at any time, until the standby is dismissed
+    /// or the group gets another owner or owner key. [`Error::Declined`] says that the copy is not whole yet.
     pub async fn sign_rescue_ahead(&self) -> Result<(), Error> {
-        let chain = self.owned(self.locate().await?)?;
-        let server = chain.provisions().standby.ok_or(Refusal::NoSuchTarget)?;
-        let (link, due) =
-            (self.client().link(&self.standby_hint(server).await?), chain.loss_order(server));
-        let request = Request::Reopen {
-            chain: chain.part(0, None),
-            cosignature: self.client().keyring().cosign_with_phrase(&due)?,
-            order: self.client().owner_key(&chain)?.sign(due.clone()),
-            choice: CopyChoice::RescueAhead,
-        };
+        let chain = self.chain_to_extend(self.owned(self.locate().await?)?).await?;
+        let due = chain.lasting_order().ok_or(Refusal::NoSuchTarget)?;
+        let link = self.client().link(&self.standby_hint(due.server).await?);
+        let request = self.loss_request([&*chain; 2], &due, (CopyChoice::RescueAhead, false))?;
         self.order_at(&link, &request).await?;
         self.chain()
-            .is_some_and(|now| now.awaits(&due))
+            .is_some_and(|now| {
+                now.awaits(&due) && now.provisions().owner_key == chain.provisions().owner_key
+            })
             .then_some(())
             .ok_or(Refusal::StaleChain.into())
     }
@@ -135,20 +131,17 @@ impl Group {
     /// the copy is not whole yet. [`Error::Stopped`] says that neither the authority nor the witness has
     /// promised that the authority stops signing. The rescue has then failed, and never takes effect.
     pub async fn rescue(&self, server: Option<&Hint>) -> Result<Tenure, Error> {
-        self.order_rescue(server, CopyChoice::Rescue).await
+        self.order_rescue(server, false).await
     }
 
     /// The same without that promise. **If the authority still runs, the group then has two histories**,
     /// and what the authority confirms is lost.
     pub async fn rescue_risking_fork(&self, server: Option<&Hint>) -> Result<Tenure, Error> {
-        self.order_rescue(server, CopyChoice::RescueRiskingFork).await
+        self.order_rescue(server, true).await
     }
 
-    async fn order_rescue(
-        &self,
-        server: Option<&Hint>,
-        choice: CopyChoice,
-    ) -> Result<Tenure, Error> {
+    async fn order_rescue(&self, server: Option<&Hint>, risks_fork: bool) -> Result<Tenure, Error> {
+        let choice = (CopyChoice::Rescue, risks_fork);
         // The standby, or the server that has rescued the group already.
         let rescuer = |chain: &Chain| {
             let tenure = chain.current();

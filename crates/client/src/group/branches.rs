@@ -53,7 +53,12 @@ impl Group {
         let ours = knowledge.finder.directory.chain.clone();
         let rival = ours.as_ref().and_then(|ours| ours.rival(part));
         let (ours, rival) = match ours.zip(rival) {
-            Some((ours, rival)) if ours.contest(&rival) == Contest::Loses => Err(Fault::Behind)?,
+            Some((ours, rival)) if ours.contest(&rival) == Contest::Loses => {
+                knowledge.finder.directory.has_beaten(&rival).then_some(()).ok_or(Fault::Behind)?;
+                drop(knowledge);
+                self.announce_change();
+                return Ok(());
+            }
             Some((ours, rival)) if ours.contest(&rival) == Contest::Undecided => (ours, rival),
             winner => {
                 let better = match winner {
@@ -92,6 +97,7 @@ impl Group {
 
     /// Makes sure that requests go to no tenure before the link's, and to none on another branch.
     pub(crate) async fn follow_link(&self, link: &InviteLink) -> Result<(), Error> {
+        self.finder().invite = link.invites.first().map(|(_, secret)| secret.clone());
         let is_followed = {
             let directory = &mut self.finder().directory;
             // The link that this group was made from may have been false.

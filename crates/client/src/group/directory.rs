@@ -79,6 +79,15 @@ impl Directory {
         }
     }
 
+    /// The chain has won against `rival`, and so goes on from any record of that. Returns whether one was wanted.
+    pub fn has_beaten(&mut self, rival: &Chain) -> bool {
+        let was_wanted = self.wanted.take_if(|it| rival.has(*it)).is_some();
+        if was_wanted {
+            self.least_tenure = 0;
+        }
+        was_wanted
+    }
+
     /// `record`, unless the chain has it.
     pub fn lacking(&self, record: Option<Hash>) -> Option<Hash> {
         record.filter(|record| self.chain.as_ref().is_none_or(|chain| !chain.has(*record)))
@@ -96,12 +105,13 @@ impl Directory {
 
     /// Asks any server for what the chain lacks.
     pub fn request(&self, group: GroupId) -> Request {
-        Request::Chain { group, known: self.records(), last: self.last() }
+        let (known, last) = self.held();
+        Request::Chain { group, known, last }
     }
 
-    /// How many records a home need not send, and one that its chain must have. While one is
+    /// How many records a server need not send, and one that its chain must have. While one is
     /// wanted, those that are known may be of another branch.
-    pub fn held_for_home(&self) -> (u32, Option<Hash>) {
+    pub fn held(&self) -> (u32, Option<Hash>) {
         self.wanted.map_or((self.records(), self.last()), |wanted| (0, Some(wanted)))
     }
 

@@ -40,6 +40,8 @@ pub(crate) struct Finder {
     pub known_to_home: Option<Hash>,
     /// A task is bringing a handoff's target its seals.
     pub is_carrying: bool,
+    /// That of the last link, by which a newcomer may carry them.
+    pub invite: Option<guildhall_protocol::SecretKey>,
     /// Where the router takes the authority to be.
     announced: Option<(Tenure, Arc<Link>)>,
     /// The last one signed, which most requests can use as it is.
@@ -90,6 +92,7 @@ impl Finder {
             challenge: None,
             known_to_home: None,
             is_carrying: false,
+            invite: None,
             announced: None,
             lookup: None,
             incidents: VecDeque::new(),
@@ -179,7 +182,7 @@ impl Group {
     /// Tells `home` how much of the chain the user has, and whom it may ask for more.
     pub(crate) fn lookup(&self, home: PublicKey) -> Signed<Lookup> {
         let Finder { directory, lookup: last, .. } = &mut *self.finder();
-        let ((known, record), tenure) = (directory.held_for_home(), directory.tenure());
+        let ((known, record), tenure) = (directory.held(), directory.tenure());
         let hints = directory.sources().take(HINTS_MAX).cloned().collect();
         let lookup = Lookup {
             user: self.client().user(),

@@ -47,6 +47,9 @@ pub enum GroupCommand {
         /// An earlier server of the group, or a handoff's target, that holds a copy [default: its last]
         #[arg(long)]
         server: Option<Hint>,
+        /// Go on even if no other server answers, or at a handoff's target. If the group is still served elsewhere, it then has two histories
+        #[arg(long)]
+        risk_fork: bool,
     },
     /// As the owner, end a dispute between rival branches. What was written on the others is declared lost
     Settle {
@@ -132,7 +135,9 @@ impl GroupCommand {
                 check_name(&group, &visit.snapshot)?;
                 show(output, &visit).await
             }
-            Self::Reopen { group, server } => super::lost::reopen(account, &group, server).await,
+            Self::Reopen { group, server, risk_fork } => {
+                super::lost::reopen(account, &group, server, risk_fork).await
+            }
             Self::Settle { group, server } => super::settle::settle(account, &group, server).await,
             Self::StandingOrder { group, word } => {
                 let (group, is_given) = (account.visit_named(&group).await?.group, word == "give");

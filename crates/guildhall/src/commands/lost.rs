@@ -161,10 +161,20 @@ fn shown(Lost { position, time, addressed, is_certain }: &Lost) -> (serde_json::
     (value, line)
 }
 
-pub async fn reopen(account: &mut Account, name: &str, server: Option<Hint>) -> Outcome {
+pub async fn reopen(
+    account: &mut Account,
+    name: &str,
+    server: Option<Hint>,
+    risk_fork: bool,
+) -> Outcome {
     let group = open(account, name)?;
     let no_copy = "name one that has governed it and holds it, with --server";
-    let order = group.reopen(server.as_ref());
+    let order = async {
+        match risk_fork {
+            true => group.reopen_risking_fork(server.as_ref()).await,
+            false => group.reopen(server.as_ref()).await,
+        }
+    };
     declare_loss(account, &group, (order, server.as_ref()), ("Reopened", no_copy)).await?;
     // A reopening ends any appointment, even one that was made after the backup.
     if group.chain().is_some_and(|chain| chain.provisions().standby.is_none()) {
@@ -210,12 +220,17 @@ async fn declare_loss(
             Kind::PartlyDone,
             "nothing was rescued: neither the group's server nor a witness has promised that that server stops signing",
         )
-        .next("repeat this when the witness is up, which `guildhall standby show GROUP` names; or, if that server is off for good: guildhall rescue GROUP --risk-fork"),
-        Error::Stopped { server } => Failure::new(
+        .next("repeat this when the witness is up, which `guildhall standby show GROUP` names; or, if that server is off for good, or was restored and has not handed the group on since its backup: guildhall rescue GROUP --risk-fork"),
+        Error::Stopped { server } if group.chain().is_some_and(|it| it.current().server == server) => Failure::new(
             Kind::PartlyDone,
             format!("server {server:.12} keeps your order, but no other server has confirmed the group's chain"),
         )
-        .next("repeat this when its members' homes are up, or ask its operator for `guildhall server reopen GROUP --anyway`"),
+        .next("repeat this when its members' homes are up; or add --risk-fork, if no other copy of that server runs"),
+        Error::Stopped { server } => Failure::new(
+            Kind::PartlyDone,
+            format!("nothing was reopened: server {server:.12} cannot be sure that no other server has the group"),
+        )
+        .next("repeat this when its members' homes are up; or, if no other server can still serve the group, add --risk-fork, which a handoff's target always needs"),
         Error::Declined { server, problem: Problem::NotAllowed } => Failure::new(
             Kind::Refused,
             format!("server {server:.12} holds no stopped copy that the group can go on from"),

@@ -19,13 +19,13 @@ pub const UNDONE: &str = "whatever was saved after the copy is lost: bans and ki
 
 #[derive(clap::Args)]
 pub struct Reopen {
-    /// Only the group with this id. With --anyway, its owner's kept order is used however old it is
+    /// Only the group with this id
     group: Option<GroupId>,
     /// As a standby, rescue each group of this lost server whose owner has signed that ahead
     #[arg(long, value_name = "SERVER", conflicts_with = "group", value_parser = server_key)]
     from: Option<PublicKey>,
     /// Go on even if no other server answers. If a group is still served elsewhere, it then has two histories
-    #[arg(long, visible_alias = "risk-fork")]
+    #[arg(long = "risk-fork", visible_alias = "anyway")]
     anyway: bool,
     #[command(flatten)]
     recipient: Recipient,
@@ -86,12 +86,6 @@ fn explain(outcome: &Reopening) -> (String, Option<&'static str>) {
             (format!("reopened by loss {loss}, with all from before {}", timestamp(copied)), None)
         }
         Reopening::Elsewhere { server } => (format!("has gone on at {}", short(server)), None),
-        Reopening::OldOrder => (
-            "was not rescued, since its server may be back; if its owner still wants that: \
-             guildhall server reopen GROUP --anyway"
-                .into(),
-            None,
-        ),
         Reopening::NeedsOwner { owner } => held(
             &format!("it needs the order of its owner, {owner}"),
             "ask each owner to run `guildhall group reopen GROUP`, or `guildhall rescue GROUP` if it has a standby",
@@ -109,12 +103,12 @@ fn explain(outcome: &Reopening) -> (String, Option<&'static str>) {
         ),
         Reopening::NoAnswer => held(
             "no other server that knows it has answered, or it has none",
-            "repeat this when its members' homes are up; or add --anyway, if no other copy of this \
+            "repeat this when its members' homes are up; or add --risk-fork, if no other copy of this \
              server runs",
         ),
         Reopening::Objections => held(
             "another reopening of this server's is a rival branch, which outranks this one",
-            "stop any other copy of this server, and repeat this with --anyway, which gives up what that one saved",
+            "stop any other copy of this server, and repeat this with --risk-fork, which gives up what that one saved",
         ),
         Reopening::Disputed => held(
             "its owner must settle a rival branch",

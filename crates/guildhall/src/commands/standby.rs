@@ -28,7 +28,7 @@ pub enum StandbyCommand {
         /// The group
         group: String,
     },
-    /// Let the standby's operator rescue the group, until your next record in its chain, such as a handoff
+    /// Let the standby's operator rescue the group, for as long as you are the owner and it is the standby
     SignRescue {
         /// The group
         group: String,
@@ -101,7 +101,7 @@ async fn sign_rescue(account: &mut Account, name: &str) -> Outcome {
         }
         error => error.into(),
     })?;
-    let line = "The standby's operator may rescue the group. Repeat this after a handoff, or any change of its owner or standby";
+    let line = "The standby's operator may rescue the group. That ends if it is dismissed, or the group gets another owner or her first recovery key";
     account.output.done(json!({ "group": group.id(), "is_signed_ahead": true }), line);
     Ok(())
 }
@@ -141,6 +141,9 @@ fn describe(group: &Group, standby: Option<&Standby>) -> (Value, String) {
     }
     if is_signed_ahead {
         line += "\nThe standby's operator may rescue the group";
+    } else if standby.is_some() {
+        line +=
+            "\nOnly you can rescue the group, until you run `guildhall standby sign-rescue GROUP`";
     }
     let value = json!({ "group": group.id(), "standby": server, "lag_s": lag_s, "witness": witness,
         "is_signed_ahead": is_signed_ahead });

@@ -181,11 +181,14 @@ fn describe(status: &Status) -> Vec<String> {
             format!("  GROUP {group} WAITS: no server answers that could let it sign")
         }),
     );
+    lines.extend(status.awaited_witness.map(|witness| {
+        format!("  THE START WAITS for the witness {witness:.12}: until then it serves no group, and renews no lease")
+    }));
     lines.extend(status.stranded_groups.iter().map(|group| {
         format!("  GROUP {group} IS STRANDED: it was released to a server that has not begun, or no longer answers")
     }));
     lines.extend(status.kept_orders.iter().map(|group| {
-        format!("  group {group} has an order of its owner's to go on here, which `server reopen GROUP --anyway` uses")
+        format!("  group {group} has an order of its owner's to go on here, which `server reopen GROUP --risk-fork` uses")
     }));
     let disk_fault = status.unfit.filter(|unfit| *unfit != Unfit::Behind);
     lines.extend(disk_fault.map(|fault| format!("  UNFIT: {fault}")));

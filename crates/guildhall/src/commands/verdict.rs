@@ -70,7 +70,7 @@ pub fn of_server<E>(answers: &[Result<Status, E>]) -> Outcome {
             "ask each owner to run `guildhall group settle GROUP`; see \"A disputed group\" in the manual",
         ),
         (
-            any(|it| !it.unwitnessed_groups.is_empty()),
+            any(|it| !it.unwitnessed_groups.is_empty() || it.awaited_witness.is_some()),
             "groups are not served until a witness, or their standby, answers",
             "mend the link; if those servers are gone, no disk went back and no group was rescued: guildhall server confirm silence (formerly confirm-silence)",
         ),

@@ -140,7 +140,9 @@ pub fn publish(status: &Status) {
     gauge!("guildhall_groups").set(status.groups as f64);
     gauge!("guildhall_disputed_groups").set(status.disputed_groups.len() as f64);
     gauge!("guildhall_held_groups").set(status.held_groups as f64);
-    gauge!("guildhall_waiting_groups").set(status.unwitnessed_groups.len() as f64);
+    // A witness that waits has no group of its own, but holds up other servers'.
+    let waiting = status.unwitnessed_groups.len().max(status.awaited_witness.is_some().into());
+    gauge!("guildhall_waiting_groups").set(waiting as f64);
     gauge!("guildhall_failing_duties").set(status.failing_duties.len() as f64);
     gauge!("guildhall_memory_full").set(u8::from(!status.lacks_room_for.is_empty()));
     gauge!("guildhall_group_memory_bytes").set(status.group_memory_bytes as f64);

@@ -64,6 +64,7 @@ fn the_standbys_operator_rescues_a_group_whose_owner_has_signed_that_ahead() {
     let rescue = format!("server reopen --from {} {}", ember.hint, config(&frost));
     ada.fails(&rescue, Kind::Refused, "guildhall rescue GROUP");
     ada.ok("standby sign-rescue Guild");
+    ada.ok("group standing-order Guild withdraw");
     assert_eq!(ada.column("standby show Guild", "is_signed_ahead"), [true]);
 
     ember.destroy().unwrap();

@@ -208,6 +208,15 @@ pub fn chains() -> Vec<(&'static str, Vec<Record>, Option<&'static str>)> {
         )
     };
     let first = new.records().len() as u32;
+    let lasting = |steps: &[Step], server, change: &dyn Fn(&mut LossOrder)| {
+        let appointed = then(&new, &[named]);
+        let mut order = appointed.lasting_order().unwrap();
+        change(&mut order);
+        altered(&then(&appointed, steps), server, &|loss| {
+            (loss.server, loss.order) = (id(server), Some(key("olga").sign(order.clone())));
+        })
+    };
+    let after_lasting = |steps: &[Step]| lasting(steps, "b", &|_| {});
     let (link, signature) = (Some("Chain.Link"), Some("Chain.Signature"));
     let [left, kept] = protected();
     vec![
@@ -229,6 +238,23 @@ pub fn chains() -> Vec<(&'static str, Vec<Record>, Option<&'static str>)> {
         (
             "one by a standby that was dismissed before a loss",
             after(&new, &[named, Step::Standby(None), ordered], rescue),
+            link,
+        ),
+        ("a lasting order", after_lasting(&[withdrawn, Step::Handoff("c"), named]), None),
+        ("one from an earlier appointment", after_lasting(&[Step::Standby(None), named]), link),
+        ("one from before a loss", after_lasting(&[ordered, named]), link),
+        (
+            "one from before a handoff there",
+            after_lasting(&[Step::Handoff("b"), Step::Handoff("a"), named]),
+            link,
+        ),
+        ("one of a former owner", after_lasting(&[Step::PassToAda]), signature),
+        ("one of a first key that has made way", after_lasting(&[Step::RecoveryKey]), signature),
+        ("one that another server uses", lasting(&[], "a", &|_| {}), link),
+        ("one that names another server", lasting(&[], "a", &|it| it.server = id("a")), link),
+        (
+            "an ordinary order as a lasting one",
+            lasting(&[withdrawn], "b", &|it| it.version = 1),
             link,
         ),
         ("a rescue by a stranger", after(&new, &[], rescue), link),

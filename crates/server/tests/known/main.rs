@@ -10,17 +10,13 @@ mod harness;
 
 mod blocked_writes;
 mod crowds;
-mod dead_links;
-
 mod equal_draws;
 mod greedy_users;
 mod healed_splits;
-mod lagging_standbys;
 mod leaving;
 mod leftovers;
 mod mistaken_words;
 mod mock_servers;
-mod parted_handoffs;
 mod slow_phones;
 #[allow(dead_code)]
 mod stage;

@@ -62,3 +62,25 @@ fn a_standby_that_has_restarted_shows_a_rollback_that_is_shorter_than_a_tick() {
         assert!(!has_forked, "K1320: one position has two receipts");
     });
 }
+
+#[test]
+#[should_panic(expected = "K1820: both servers give receipts")]
+fn a_server_that_is_cut_off_confirms_nothing_once_the_owner_has_gone_back_to_an_earlier_copy() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (home, second) = (scene.home("home").await, scene.site("second").await);
+        scene.join(&scene.resident(&home).await).await;
+        // The source keeps its copy until all three have the group.
+        second.crash(2);
+        scene.owner.hand_off(&second.hint()).await.unwrap();
+        let local = scene.member().await;
+        for site in [&scene.first, &home] {
+            part(&scene, &second, site);
+            site.each(|node| scene.world.cut(local.node.address(), node.address()));
+        }
+        second.each(|node| scene.world.cut("owner:0", node.address()));
+        let has_gone_back = scene.owner.reopen(Some(&scene.first.hint())).await.is_ok();
+        let is_confirmed = local.group.send_text(scene.stream, "late").await.is_ok();
+        assert!(!(has_gone_back && is_confirmed), "K1820: both servers give receipts");
+    });
+}

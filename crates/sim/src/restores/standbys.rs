@@ -8,6 +8,7 @@ use futures::StreamExt;
 use guildhall_client::{Error, Group};
 use guildhall_host::{Call, Lane, Route};
 use guildhall_protocol::{Chain, Record, Request, Tenure};
+use guildhall_server::Reopening;
 use tokio::time::{sleep, timeout};
 
 use super::Run;
@@ -25,6 +26,10 @@ enum End {
     /// The authority is killed, and comes back after the rescue.
     Rescue,
     RescueWhileTheOldAuthorityRuns,
+    /// The same, and the witness is then restored from before its word, where the old authority reaches it.
+    RescueAndARestoredWitness,
+    /// The standby's operator rescues by an order that was signed before the group went to a third server.
+    RescueSignedAhead,
     /// The authority is killed during a handoff to the standby.
     RescueInAHandoff,
     /// The group first goes to a third server.
@@ -82,6 +87,8 @@ impl Run {
             Handoff,
             Rescue,
             RescueWhileTheOldAuthorityRuns,
+            RescueAndARestoredWitness,
+            RescueSignedAhead,
             RescueInAHandoff,
             RescueFromTheNextAuthority,
             RescueAndTwoRestores,
@@ -104,11 +111,27 @@ impl Run {
         }
         let backup = standby.node(replica).disk().image();
         let third = self.others().into_iter().find(|it| !Arc::ptr_eq(it, standby));
-        if let Some(third) = third.filter(|_| end == End::RescueFromTheNextAuthority) {
+        let first_witness = self.witness().await;
+        if end == End::RescueSignedAhead {
+            self.insist(|owner| async move { owner.sign_rescue_ahead().await }).await;
+        }
+        let moves = matches!(end, End::RescueFromTheNextAuthority | End::RescueSignedAhead);
+        if let Some(third) = third.filter(|_| moves) {
             self.move_to(&third).await;
             dice.pause(0..3000).await;
         }
         let old = self.authority();
+        // A target that has inherited itself as the witness may still be one of two.
+        let is_old = |it: &Arc<Operator>| Arc::ptr_eq(it, &old);
+        let witness = self
+            .witness()
+            .await
+            .filter(|it| !is_old(it) && !first_witness.as_ref().is_some_and(is_old));
+        // A server of one replica cannot tell its old disk from its present one.
+        let restored = witness
+            .clone()
+            .filter(|it| end == End::RescueAndARestoredWitness && it.replicas().len() > 1);
+        let restored = restored.map(|it| (it.node(replica).disk().image(), it));
         match end {
             End::Handoff => {
                 return self.amid("a handoff", &[standby, &old], self.move_to(standby)).await;
@@ -118,7 +141,9 @@ impl Run {
             }
             _ => {}
         }
-        if end == End::RescueWhileTheOldAuthorityRuns {
+        let runs_on =
+            matches!(end, End::RescueWhileTheOldAuthorityRuns | End::RescueAndARestoredWitness);
+        if runs_on {
             let others = Vec::from_iter(self.cast.replicas().filter(|it| !Arc::ptr_eq(it.0, &old)));
             for (own, (other, replica)) in
                 old.replicas().flat_map(|own| others.iter().map(move |it| (own, it)))
@@ -132,10 +157,27 @@ impl Run {
         }
         dice.pause(0..3000).await;
         let left = self.owners_device(&old, "left");
-        let rescue = self.rescue_or_risk(standby);
+        let rescue = self.rescue_or_risk(
+            standby,
+            witness.as_deref(),
+            (end == End::RescueSignedAhead).then_some(&*old),
+        );
         let (tenure, is_risked) =
             self.amid("a rescue", &[standby, standby, self.cast.home()], rescue).await;
-        if !is_risked && end == End::RescueWhileTheOldAuthorityRuns {
+        if let Some((backup, witness)) = restored {
+            self.cast.stage.record.count("standby: the witness is restored");
+            witness.replicas().for_each(|replica| witness.kill(replica));
+            witness.replicas().for_each(|replica| witness.node(replica).disk().restore(&backup));
+            witness.replicas().for_each(|replica| witness.start(replica));
+            for (own, other) in
+                old.replicas().flat_map(|own| witness.replicas().map(move |it| (own, it)))
+            {
+                let [own, other] = [old.node(own), witness.node(other)];
+                self.cast.stage.world.uncut(own.address(), other.address());
+            }
+            dice.pause(0..15_000).await;
+        }
+        if !is_risked && runs_on {
             self.expect_no_receipt(&left, tenure).await;
         }
         for _ in 0..if end == End::RescueAndTwoRestores { 2 } else { 0 } {
@@ -203,16 +245,51 @@ impl Run {
     }
 
     pub(super) async fn rescue(&self, standby: &Operator) -> Tenure {
-        self.rescue_or_risk(standby).await.0
+        self.rescue_or_risk(standby, None, None).await.0
     }
 
-    /// The owner takes the risk of a fork once the standby has twice had nobody's word. Also returns whether she did.
-    async fn rescue_or_risk(&self, standby: &Operator) -> (Tenure, bool) {
+    /// The honest server whose word the standby would ask for.
+    async fn witness(&self) -> Option<Arc<Operator>> {
+        let key = self.insist(|owner| async move { owner.standby().await }).await?.witness?;
+        self.cast.operators.iter().find(|it| it.key.public() == key && it.liar.is_none()).cloned()
+    }
+
+    /// The owner takes the risk of a fork once the standby has twice had nobody's word, unless its `witness`
+    /// lives. Also returns whether she did. With a `lost` server, the standby's operator tries first.
+    async fn rescue_or_risk(
+        &self,
+        standby: &Operator,
+        witness: Option<&Operator>,
+        lost: Option<&Operator>,
+    ) -> (Tenure, bool) {
         let (hint, refusals) = (&standby.hint(), &AtomicU32::new(0));
         let rescue = |owner: Group| async move {
             // Its own witness may be the lost server, for which it waits if it has restarted.
             standby.confirm_silence().await;
-            if refusals.load(Relaxed) >= 2 {
+            if let Some(witness) = witness {
+                witness.confirm_silence().await;
+            }
+            let chain = self.chain();
+            let server = standby.server(self.cast.stage.dice.index(3));
+            if let Some((lost, server)) =
+                lost.zip(server).filter(|_| chain.provisions().standby.is_some())
+            {
+                let outcomes = timeout(seconds(60), server.rescue(lost.key.public(), false)).await;
+                for (_, outcome) in outcomes.into_iter().flatten().flatten() {
+                    match outcome {
+                        Reopening::Reopened { .. } => {
+                            self.cast.stage.record.count("standby: its operator rescues")
+                        }
+                        Reopening::NeedsOwner { .. } => self
+                            .cast
+                            .stage
+                            .record
+                            .violate(Rule::Authority, "a lasting order has lapsed".into()),
+                        _ => {}
+                    }
+                }
+            }
+            if witness.is_none() && refusals.load(Relaxed) >= 2 {
                 self.cast.stage.record.count("standby: a rescue risks a fork");
                 return Ok((owner.rescue_risking_fork(Some(hint)).await?, true));
             }

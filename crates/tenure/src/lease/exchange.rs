@@ -22,6 +22,21 @@ pub struct Reply {
     pub changed: Option<Vec<u64>>,
     /// One for each question, with whether that was taken. If not, it is asked again.
     pub answers: Vec<(Answer, bool)>,
+    /// The answerer's time in seconds, unless it doubts that.
+    pub time: Option<u32>,
+}
+
+impl Reply {
+    /// Stands for a server's refusal of a round in this version of the wire.
+    pub fn foreign(since: Option<Version>, questions: usize) -> Self {
+        let (version, answers) = (Version::FOREIGN, vec![(Answer::Foreign, true); questions]);
+        Self { version, changed: (since == Some(version)).then(Vec::new), answers, time: None }
+    }
+
+    /// Whether it is such a refusal.
+    pub fn is_foreign(&self) -> bool {
+        self.version == Version::FOREIGN
+    }
 }
 
 #[derive(Debug)]

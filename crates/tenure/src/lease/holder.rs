@@ -9,6 +9,9 @@ use super::{Answer, Attempt, Heard, Output, Party, Question, Standing, Terms};
 pub struct Holder<W> {
     terms: Terms<W>,
     standing: Standing,
+    /// A standby of another release stores no witness, and rescues a server that it cannot reach without
+    /// anybody's word. Until the standby keeps these rules, the authority must reach it or this server.
+    lookout: Option<W>,
 }
 
 /// What changes a [`Holder`].
@@ -21,6 +24,8 @@ pub enum HolderInput<W> {
     Rely(u32),
     /// The standby has stored other terms with this serial, which this server has forgotten.
     Overtake(u32),
+    /// Names the lookout, or ends the need for one.
+    Watch(Option<W>),
     /// The chain has ended the appointment.
     Dismiss,
     /// Another server has stored that.
@@ -34,7 +39,7 @@ pub enum HolderInput<W> {
 /// Until the standby has stored a witness there is none, and no rescue can be sure that this server has stopped.
 impl<W: PartialEq> Default for Holder<W> {
     fn default() -> Self {
-        Self { terms: Terms::NONE, standing: Standing::Serving }
+        Self { terms: Terms::NONE, standing: Standing::Serving, lookout: None }
     }
 }
 
@@ -44,14 +49,17 @@ impl<W: Clone + PartialEq> Holder<W> {
         &self.terms
     }
 
+    /// The server that keeps the group served while its standby is silent. With none it needs neither.
+    pub fn third(&self) -> Option<&W> {
+        self.terms.witness.as_ref().or(self.lookout.as_ref())
+    }
+
     /// Whether the authority may sign now.
     pub fn may_sign(&self, heard: impl Fn(Party<&W>) -> Option<Heard<W>>) -> bool {
-        let renews = |party| heard(party).is_some_and(Heard::renews);
-        match (self.standing, &self.terms.witness) {
-            (Standing::Fenced(_), _) => false,
-            (_, None) => true,
-            (_, Some(witness)) => renews(Party::Witness(witness)) || renews(Party::Standby),
-        }
+        let counts = if self.terms.witness.is_some() { Heard::renews } else { Heard::has_answered };
+        let renews = |party| heard(party).is_some_and(counts);
+        !matches!(self.standing, Standing::Fenced(_))
+            && self.third().is_none_or(|it| renews(Party::Witness(it)) || renews(Party::Standby))
     }
 
     /// Whether it has given its word for a rescue, or was last refused a lease because of one.
@@ -78,6 +86,7 @@ impl<W: Clone + PartialEq> Holder<W> {
             (HolderInput::Overtake(stored), Standing::Serving) if stored >= serial => {
                 self.terms = after(stored, witness, next);
             }
+            (HolderInput::Watch(lookout), Standing::Serving) => self.lookout = lookout,
             (HolderInput::Dismiss, Standing::Serving) => self.standing = Standing::Dismissing,
             (HolderInput::Lift | HolderInput::Waive, Standing::Dismissing) => return None,
             (HolderInput::Fence { attempt: Some(attempt), .. }, Standing::Serving) => {
@@ -90,6 +99,7 @@ impl<W: Clone + PartialEq> Holder<W> {
             }
             (HolderInput::Waive, _) => {
                 (self.terms, self.standing) = (after(serial, None, None), Standing::Serving);
+                self.lookout = None;
             }
             _ => {}
         }
@@ -120,17 +130,37 @@ impl<W: Clone + PartialEq> Holder<W> {
             let question = Question::Renew { standing, echo: echo(Party::Witness(witness)) };
             outputs.push(Output::Ask(Party::Witness(witness.clone()), question));
         }
-        if let Some(new) = wanted.filter(|new| self.terms.witnesses().all(|it| it != *new)) {
-            outputs.push(Output::Ask(Party::Witness(new.clone()), Question::Peek));
+        let others = wanted.into_iter().chain(self.lookout.iter().filter(|it| Some(*it) != wanted));
+        for other in others.filter(|other| self.terms.witnesses().all(|it| it != *other)) {
+            outputs.push(Output::Ask(Party::Witness(other.clone()), Question::Peek));
         }
         let input = match standing {
-            Standing::Serving if is_appointed => self.change_of_witness(wanted, heard),
+            Standing::Serving if is_appointed => self
+                .change_of_lookout(wanted, &heard)
+                .or_else(|| self.change_of_witness(wanted, heard)),
             Standing::Serving => Some(HolderInput::Dismiss),
             Standing::Dismissing => self.is_dismissal_stored(heard).then_some(HolderInput::Lift),
             Standing::Fenced(_) => None,
         };
         outputs.extend(input.map(Output::Store));
         outputs
+    }
+
+    fn change_of_lookout(
+        &self,
+        wanted: Option<&W>,
+        heard: impl Fn(Party<&W>) -> Option<Heard<W>>,
+    ) -> Option<HolderInput<W>> {
+        let may_be_foreign = match heard(Party::Standby) {
+            Some(Heard { answer: Answer::Renewed(_), .. }) => {
+                return self.lookout.as_ref().map(|_| HolderInput::Watch(None));
+            }
+            Some(Heard { answer, is_fresh, .. }) => answer == Answer::Foreign && is_fresh,
+            None => self.terms.serial == 0 || self.lookout.is_some(),
+        };
+        let new = wanted.filter(|new| may_be_foreign && self.third() != Some(new))?;
+        let is_better = self.lookout.is_none() || heard(Party::Witness(new))?.has_answered();
+        (is_better && self.terms.witness.is_none()).then(|| HolderInput::Watch(Some(new.clone())))
     }
 
     fn change_of_witness(
@@ -140,7 +170,9 @@ impl<W: Clone + PartialEq> Holder<W> {
     ) -> Option<HolderInput<W>> {
         let Terms { serial, witness, next } = &self.terms;
         // A rescue will need its word, so one that does not answer must not get into the terms.
-        let answers = |new| heard(Party::Witness(new)).is_some_and(|it| it.is_fresh);
+        let answers = |new| {
+            heard(Party::Witness(new)).is_some_and(|it| it.is_fresh && it.answer != Answer::Foreign)
+        };
         if wanted != next.as_ref() && (wanted == witness.as_ref() || wanted.is_none_or(answers)) {
             return Some(HolderInput::Want(wanted.cloned()));
         }

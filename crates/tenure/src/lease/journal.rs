@@ -14,6 +14,11 @@ pub struct Version {
     count: u64,
 }
 
+impl Version {
+    /// No journal counts so far.
+    pub(super) const FOREIGN: Self = Self { journal: 0, count: u64::MAX };
+}
+
 /// Kept in the memory of one replica.
 #[derive(Debug)]
 pub struct Journal {

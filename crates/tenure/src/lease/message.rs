@@ -116,6 +116,8 @@ pub enum Answer {
         /// If not, they only have to be released, and no rescue may rest on them.
         are_binding: bool,
     },
+    /// The server speaks another version of the wire, so it has no row and keeps none of these rules.
+    Foreign,
 }
 
 /// The serials of the terms that a standby was asked to store, and of those that it has.
@@ -145,6 +147,11 @@ impl<W> Heard<W> {
             Answer::Who(nonce) => Some(nonce),
             _ => None,
         }
+    }
+
+    /// Whether the party has lately been reached, and has said nothing of a rescue.
+    pub(super) fn has_answered(self) -> bool {
+        self.is_fresh && self.answer != Answer::Refused
     }
 
     pub(super) fn renews(self) -> bool {

@@ -24,6 +24,9 @@ enum Stage {
     Following,
     /// A word is out that a row before this one asked for. That rescue may have served.
     Orphaned,
+    /// The appointment has ended. Words of failed rescues may be out, so it goes on releasing them until
+    /// the authority needs no lease.
+    Leaving,
     Dismissed,
     Rescued,
 }
@@ -38,6 +41,8 @@ pub enum StandbyInput<W> {
     Checked { asker: Nonce, serial: u32, has_word: bool },
     /// The chain has ended the appointment.
     Dismiss,
+    /// The authority has no row any more.
+    Leave,
     /// Begins a rescue, unless one is under way.
     Begin(Attempt),
     /// The rescue has failed once this is stored.
@@ -92,7 +97,7 @@ impl<W: Clone + PartialEq> Standby<W> {
                     self.terms = terms;
                 }
                 _ if is_following && standing == Standing::Dismissing => {
-                    self.stage = Stage::Dismissed
+                    self.stage = Stage::Leaving
                 }
                 _ if is_following && terms.serial > self.terms.serial => self.terms = terms,
                 // A person has given the witness up, and taken the risk.
@@ -113,7 +118,8 @@ impl<W: Clone + PartialEq> Standby<W> {
                     stage => stage,
                 };
             }
-            StandbyInput::Dismiss if is_following => self.stage = Stage::Dismissed,
+            StandbyInput::Dismiss if is_following => self.stage = Stage::Leaving,
+            StandbyInput::Leave if self.stage == Stage::Leaving => self.stage = Stage::Dismissed,
             StandbyInput::Begin(attempt) if self.may_rescue() => {
                 self.attempt.get_or_insert(attempt);
             }
@@ -138,7 +144,7 @@ impl<W: Clone + PartialEq> Standby<W> {
             (Stage::New, _) => Answer::Who(self.nonce),
             (Stage::Checking { .. }, _) => Answer::Abstain,
             (Stage::Following, None) => Answer::Renewed(stored),
-            (Stage::Dismissed, _) => Answer::Dismissed,
+            (Stage::Leaving | Stage::Dismissed, _) => Answer::Dismissed,
             (Stage::Following | Stage::Orphaned | Stage::Rescued, _) => Answer::Refused,
         }
     }
@@ -155,27 +161,32 @@ impl<W: Clone + PartialEq> Standby<W> {
                 Some(Answer::Words { attempts, .. }) => attempts.clone(),
                 _ => Vec::new(),
             };
-            release.retain(|it| self.stage == Stage::Following && Some(*it) != self.attempt);
+            let may_release = matches!(self.stage, Stage::Following | Stage::Leaving);
+            release.retain(|it| may_release && Some(*it) != self.attempt);
             let (asker, attempt, echo) = (self.nonce, self.attempt, last.and_then(Heard::echo));
             Output::Ask(party.cloned(), Question::Fence { asker, attempt, release, echo })
         };
-        let mut outputs = Vec::new();
-        if self.may_rescue() {
-            outputs.extend(self.terms.witnesses().map(Party::Witness).map(ask));
-            outputs.push(ask(Party::Authority));
-        }
-        if let (Stage::Checking { .. }, Some(witness)) = (self.stage, &self.terms.witness) {
-            outputs.push(ask(Party::Witness(witness)));
-            if let Some((attempts, _)) = self.words(heard(Party::Witness(witness))) {
-                let (asker, serial, has_word) =
-                    (self.nonce, self.terms.serial, !attempts.is_empty());
-                outputs.push(Output::Store(StandbyInput::Checked { asker, serial, has_word }));
+        let all =
+            || Vec::from_iter(self.terms.witnesses().map(Party::Witness).chain([Party::Authority]));
+        let is_over = !is_appointed && self.attempt.is_none();
+        let (parties, input) = match (self.stage, &self.terms.witness) {
+            (Stage::Following, _) => (all(), is_over.then_some(StandbyInput::Dismiss)),
+            (Stage::Leaving, _) => {
+                let is_gone =
+                    heard(Party::Authority).is_some_and(|it| it.answer == Answer::Abstain);
+                (all(), is_gone.then_some(StandbyInput::Leave))
             }
-        }
-        if !is_appointed && self.stage == Stage::Following && self.attempt.is_none() {
-            outputs.push(Output::Store(StandbyInput::Dismiss));
-        }
-        outputs
+            (Stage::Orphaned, _) if !is_over => (all(), None),
+            (Stage::Checking { .. }, Some(witness)) if !is_over => {
+                let (asker, serial) = (self.nonce, self.terms.serial);
+                let checked = self.words(heard(Party::Witness(witness))).map(|(words, _)| {
+                    StandbyInput::Checked { asker, serial, has_word: !words.is_empty() }
+                });
+                (vec![Party::Witness(witness)], checked)
+            }
+            _ => return Vec::new(),
+        };
+        parties.into_iter().map(ask).chain(input.map(Output::Store)).collect()
     }
 
     /// The words in an answer to this very row, and whether they bind.

@@ -33,7 +33,7 @@ impl Pair {
         };
         let (count, answers) = (questions.len(), questions.iter().map(answer).collect());
         let changed = self.exchange.version().and_then(|it| self.journal.since(it));
-        let reply = Reply { version: self.journal.version(), changed, answers };
+        let reply = Reply { time: None, version: self.journal.version(), changed, answers };
         self.exchange.handle((questions, self.now), reply);
         count
     }

@@ -51,6 +51,8 @@ struct World {
     holder: Option<Holder<usize>>,
     wanted: Option<usize>,
     is_appointed: bool,
+    /// Whether the standby has been shown the chain that dismisses it.
+    is_told: bool,
     standby: Option<Standby<usize>>,
     /// The attempt whose witnesses have promised, and whether a lease has passed since.
     wait: Option<(Attempt, bool)>,
@@ -78,6 +80,7 @@ enum Step {
     Cancel,
     Serve,
     Dismiss,
+    Tell,
     Want(Option<usize>),
     HandOff,
     Restore(usize),
@@ -90,6 +93,7 @@ impl World {
             holder: Some(Holder::default()),
             wanted: Some(0),
             is_appointed: true,
+            is_told: false,
             standby: None,
             wait: None,
             has_rescued: false,
@@ -120,7 +124,8 @@ impl World {
                 Output::Store(input) => inputs.push(Late::AtAuthority(input)),
             }
         }
-        for output in self.standby.iter().flat_map(|it| it.poll(true, self.heard_by(true))) {
+        for output in self.standby.iter().flat_map(|it| it.poll(!self.is_told, self.heard_by(true)))
+        {
             match output {
                 Output::Ask(party, question) => questions.push(((true, party), question)),
                 Output::Store(input) => inputs.push(Late::AtStandby(input)),
@@ -163,7 +168,10 @@ impl World {
             _ => Question::Peek,
         };
         heard.is_fresh &= !line.0;
-        if heard.answer == Answer::Refused {
+        // Only a lookout tells a refusal from silence.
+        if heard.answer == Answer::Refused
+            && self.holder.as_ref().is_none_or(|it| it.terms().witness.is_some())
+        {
             heard.answer = Answer::Abstain;
         }
         self.heard.insert(line, heard);
@@ -299,6 +307,9 @@ impl Model for World {
         if dismissals > 0 {
             add(Step::Dismiss, &|it| (it.is_appointed, it.budget.dismissals) = (false, 0));
         }
+        if !self.is_appointed && !self.is_told {
+            add(Step::Tell, &|it| it.is_told = true);
+        }
         for wanted in
             [None, Some(0), Some(1)].into_iter().filter(|it| changes > 0 && *it != self.wanted)
         {
@@ -406,4 +417,22 @@ fn the_authority_signs_again_once_all_have_talked_and_then_outlives_either_other
         }
     };
     search(World::settled(Budget { delays: 0, ..budget }, None), check).unwrap();
+}
+
+/// K1775. From every state in which no rescue has served or is under way.
+#[test]
+fn a_failed_rescue_and_a_dismissal_stop_nothing_though_the_standby_reaches_only_one_other() {
+    let check = |world: &World| {
+        if world.has_rescued || world.standby.as_ref().is_some_and(|it| it.attempt().is_some()) {
+            return;
+        }
+        let has_own_word = world.holder.as_ref().is_some_and(|it| it.knows_of_rescue(|_| None));
+        let mut world = world.clone();
+        world.pass_time();
+        // Its own word can only be released in person.
+        world.settle(|line| matches!(line.1, Party::Witness(_)) != has_own_word);
+        assert!(world.may_sign());
+    };
+    let budget = Budget { attempts: 2, dismissals: 1, delays: 0, ..ONE_RESCUE };
+    search(World::settled(budget, None), check).unwrap();
 }

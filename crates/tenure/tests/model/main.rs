@@ -3,5 +3,6 @@
 mod exchange;
 mod fate;
 mod lease;
+mod loss;
 mod runs;
 mod search;

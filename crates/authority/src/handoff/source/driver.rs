@@ -390,7 +390,7 @@ impl Driver {
             Command::Source { tenure: self.local.id, attempt: self.number, step: proposed };
         self.local.shard().propose(&command).await.map_err(again)?;
         if step == Step::Release {
-            self.local.authority.record_release();
+            self.local.authority.record_now();
         }
         if step == Step::Accepted {
             self.courier.patience.note_progress();

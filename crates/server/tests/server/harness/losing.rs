@@ -1,5 +1,7 @@
 //! A declared loss in one step.
 
+use guildhall_protocol::{ChainPart, CopyChoice, LossOrder, Reopen, Request, Signed};
+
 use super::Scene;
 
 impl Scene {
@@ -12,4 +14,9 @@ impl Scene {
         self.first.server(1).reopen(true).await.unwrap();
         outcome
     }
+}
+
+/// An order to go on from a copy, by a key that needs no phrase.
+pub fn reopening(chain: ChainPart, order: Signed<LossOrder>, choice: CopyChoice) -> Request {
+    Request::Reopen(Reopen { chain, order, cosignature: None, choice, risks_fork: false, clock: 0 })
 }

@@ -15,6 +15,7 @@ mod site;
 mod tap;
 mod wire;
 
+pub use losing::reopening;
 pub use std::time::Duration;
 
 pub use fronts::Fronts;

@@ -110,20 +110,20 @@ pub async fn confirms(scene: &Scene, wire: &Wire, replica: usize) -> bool {
 
 #[test]
 fn no_way_of_finishing_a_rescue_is_sooner_than_the_leases_end() {
-    for way in ["repeated", "restarted", "by the operator"] {
+    for way in ["repeated", "restarted", "at a risk"] {
         run(async {
             let (scene, sites) = guarded().await;
             let (wire, [home, standby]) = (scene.wire(None), &sites);
-            if way == "by the operator" {
+            if way == "at a risk" {
                 [home, &scene.first].into_iter().for_each(|site| part(&scene, site, standby));
                 scene.owner.rescue(None).await.unwrap_err();
             }
             assert!(confirms(&scene, &wire, 0).await);
             sites.iter().for_each(|site| part(&scene, &scene.first, site));
             scene.first.each(|node| scene.world.cut("owner:0", node.address()));
-            if way == "by the operator" {
+            if way == "at a risk" {
                 home.crash_all();
-                standby.server(0).reopen_group(scene.owner.id(), true).await.unwrap();
+                scene.owner.rescue_risking_fork(None).await.unwrap();
             } else {
                 let _ = tokio::time::timeout(ms(500), scene.owner.rescue(None)).await;
             }

@@ -5,10 +5,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::join;
 use futures::{StreamExt, stream};
+use guildhall_client::Group;
 use guildhall_protocol::{
     ChainPart, CommitId, Frame, Head, Lookup, Policy, Request, SecretKey, Statement,
 };
 use guildhall_server::peers::{PeerFrame, PeerRequest};
+use guildhall_server::{Config, Status};
 use guildhall_testhost::Uplink;
 
 use crate::harness::*;
@@ -36,7 +38,9 @@ fn a_standby_shows_a_rollback_that_is_shorter_than_a_tick() {
             assert_eq!(sent.is_err(), goes_back);
 
             if goes_back {
-                scene.owner.rescue(None).await.unwrap();
+                // A server that has gone back cannot promise that it has no successor.
+                scene.owner.rescue(None).await.unwrap_err();
+                scene.owner.rescue_risking_fork(None).await.unwrap();
             }
             sleep(seconds(60)).await;
             let next = writer.group.send_text(stream, "next").await.unwrap();
@@ -139,9 +143,25 @@ fn a_forgotten_handoff_holds_every_group_when_a_resident_tells_of_it() {
     });
 }
 
+/// A server of two logs, and a group in the one that does not have the scene's.
+async fn with_another_log() -> (Scene, Group) {
+    let scene = Scene::configured(1, Config { logs: 2, ..config("first", 3) }, Policy::Full).await;
+    let (site, client) = (&scene.first, scene.owner.client());
+    loop {
+        let other = client.found(&site.hint(), "Other", Policy::Full).await.unwrap();
+        if site.config.log_of(other.id()) != site.config.log_of(scene.owner.id()) {
+            return (scene, other);
+        }
+    }
+}
+
 /// The disks go back over a handoff, while its target and any `home` are down. A follower is shown the
 /// chain. Returns that replica, once the leader has filed the chain and before it has heard so.
-async fn until_a_forgotten_handoff_is_filed(scene: &Scene, home: Option<&Site>) -> usize {
+async fn until_a_forgotten_handoff_is_filed(
+    scene: &Scene,
+    other: &Group,
+    home: Option<&Site>,
+) -> usize {
     let site = &scene.first;
     site.settle().await;
     let (disks, second) = (site.back_up(), scene.hand_off("second").await);
@@ -151,7 +171,7 @@ async fn until_a_forgotten_handoff_is_filed(scene: &Scene, home: Option<&Site>) 
 
     let (wire, told) = (scene.wire(None), (site.leader() + 1) % 3);
     let far = Uplink { delay: ms(20), ..Uplink::default() };
-    scene.world.set_uplink(&[site.config.replicas[told].as_str()], far);
+    scene.world.set_uplink(&site.config.replicas, far);
     let chain = scene.owner.chain().unwrap().part(0, None);
     let shown = Request::Witness { group: scene.owner.id(), chain, statement: None };
     tokio::select! {
@@ -159,16 +179,16 @@ async fn until_a_forgotten_handoff_is_filed(scene: &Scene, home: Option<&Site>) 
         _ = within(seconds(5), "it is filed", || site.is_in_phase("stood down")) => {}
         answer = wire.call((site, told), &shown) => panic!("{answer:?}"),
     }
-    assert!(!site.is_in_phase("held"));
+    let other_log = |status: &Status| status.unsettled.iter().any(|it| it.group == other.id());
+    assert!(!site.statuses().iter().any(other_log));
     told
 }
 
 /// The other two then lose power for a minute, and that follower too if it `dies`.
 async fn serves_after_an_interrupted_hold(dies: bool) -> bool {
-    let scene = Scene::new(Policy::Full).await;
+    let (scene, other) = with_another_log().await;
     let site = &scene.first;
-    let other = scene.owner.client().found(&site.hint(), "Other", Policy::Full).await.unwrap();
-    let told = until_a_forgotten_handoff_is_filed(&scene, None).await;
+    let told = until_a_forgotten_handoff_is_filed(&scene, &other, None).await;
     site.replicas().filter(|it| dies || *it != told).for_each(|it| site.crash(it));
     sleep(seconds(60)).await;
     site.start_all().await;
@@ -181,7 +201,6 @@ fn the_hold_for_a_forgotten_handoff_outlasts_a_lost_quorum() {
 }
 
 #[test]
-#[should_panic(expected = "K1452: the other group is served")]
 fn the_hold_for_a_forgotten_handoff_outlasts_the_replica_that_was_told() {
     assert!(!run(serves_after_an_interrupted_hold(true)), "K1452: the other group is served");
 }
@@ -189,13 +208,12 @@ fn the_hold_for_a_forgotten_handoff_outlasts_the_replica_that_was_told() {
 #[test]
 fn a_replica_that_returns_with_its_hold_unsaved_stops_no_group_that_was_reopened_meanwhile() {
     run(async {
-        let scene = Scene::new(Policy::Full).await;
+        let (scene, other) = with_another_log().await;
         let site = &scene.first;
-        let other = scene.owner.client().found(&site.hint(), "Other", Policy::Full).await.unwrap();
         let link = other.invite(&[other.id().stream()], HOUR, None).await.unwrap();
         let home = scene.home("home").await;
         scene.resident(&home).await.group.client().join(&link, &<_>::default()).await.unwrap();
-        let told = until_a_forgotten_handoff_is_filed(&scene, Some(&home)).await;
+        let told = until_a_forgotten_handoff_is_filed(&scene, &other, Some(&home)).await;
         scene.world.isolate(site.node(told).address());
         sleep(seconds(60)).await;
         home.start_all().await;

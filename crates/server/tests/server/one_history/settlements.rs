@@ -238,11 +238,12 @@ fn the_owners_client_tells_the_standby_of_a_record_that_the_authority_cannot() {
         let scene = &it.scene;
         [&it.standby, &it.home].iter().for_each(|site| part(scene, &scene.first, site));
         scene.owner.set_standing_order(false).await.unwrap();
-        let request = Request::Chain { group: scene.owner.id(), known: 0, last: None };
+        // Only a caller who has a record gets an answer that a quorum has confirmed.
+        let request = Request::Chain { group: scene.owner.id(), known: 1, last: None };
         let Frame::Chain(filed) = scene.wire(None).call((&it.standby, 0), &request).await else {
             panic!()
         };
-        assert_eq!(filed.records, scene.owner.chain().unwrap().records());
+        assert_eq!(filed.records, scene.owner.chain().unwrap().records()[1..]);
         scene.owner.pass_ownership(scene.stream, it.member.id).await.unwrap();
         scene.first.crash_all();
         assert_eq!(scene.owner.rescue(None).await, Err(Error::Refused(Refusal::NotAllowed)));

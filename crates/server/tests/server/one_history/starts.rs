@@ -1,6 +1,8 @@
 //! After all its replicas have stopped, a server hears those who may know better before it serves.
 
+use futures::{StreamExt, stream};
 use guildhall_protocol::Policy;
+use guildhall_server::peers::PeerRequest;
 
 use crate::harness::*;
 
@@ -164,10 +166,17 @@ fn a_witness_that_speaks_another_version_stops_no_group() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
         let homes = [add_witness(&scene, "dead").await, add_witness(&scene, "other").await];
+        let standby = scene.site("standby").await;
+        // One of an earlier release has never said anything of leases.
+        standby.alter(|called, response| match called.peer_request() {
+            Some(PeerRequest::Leases(_)) => stream::empty().boxed(),
+            _ => response,
+        });
+        scene.owner.set_standby(Some(&standby.hint())).await.unwrap();
         sleep(seconds(30)).await;
         scene.first.stop_all().await;
         homes[0].crash_all();
-        upgrade(&homes[1], Later::Incompatible);
+        [&homes[1], &standby].into_iter().for_each(|it| upgrade(it, Later::Incompatible));
         scene.first.start_all().await;
         for _ in 0..5 {
             scene.say("served").await;

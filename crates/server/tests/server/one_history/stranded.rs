@@ -67,14 +67,14 @@ fn the_owner_reopens_it_at_the_source_with_nothing_lost_and_the_target_never_beg
 }
 
 #[test]
-fn with_no_witness_the_owners_order_waits_for_the_sources_operator() {
+fn with_no_witness_the_source_takes_its_group_back_only_at_the_owners_risk() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
         let _target = abandon(&scene).await;
         let ordered = scene.owner.reopen(Some(&scene.first.hint())).await;
         assert_eq!(ordered, Err(Error::Stopped { server: scene.first.key() }));
-        let outcomes = scene.first.server(1).reopen(true).await.unwrap();
-        assert!(matches!(outcomes[..], [(_, Reopening::Reopened { .. })]), "{outcomes:?}");
+        assert_eq!(scene.first.server(1).reopen(true).await, Ok(vec![]));
+        scene.owner.reopen_risking_fork(Some(&scene.first.hint())).await.unwrap();
         assert!(scene.say("after").await > ONE);
     });
 }

@@ -270,8 +270,10 @@ fn the_standbys_operator_rescues_the_groups_that_were_signed_ahead_and_no_others
             assert!(group.standby().await.unwrap().unwrap().is_signed_ahead);
             groups.push(group);
         }
-        // Her next record takes it back.
-        groups[0].set_standing_order(false).await.unwrap();
+        // Only a dismissal takes it back.
+        groups[0].set_standby(None).await.unwrap();
+        groups[0].set_standby(Some(&it.standby.hint())).await.unwrap();
+        groups[1].set_standing_order(false).await.unwrap();
         sleep(seconds(2)).await;
         scene.first.crash_all();
         let outcomes = it.standby.server(1).rescue(scene.first.key(), false).await.unwrap();
@@ -323,8 +325,8 @@ fn a_source_that_is_restored_from_before_its_handoff_gives_no_word_for_a_rescue(
     }
 }
 
+/// K1591
 #[test]
-#[should_panic(expected = "K1591: the rescue serves beside the target")]
 fn a_restored_source_with_no_witness_gives_no_word_for_a_rescue() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
@@ -365,8 +367,8 @@ fn the_operators_word_on_silence_frees_no_group_whose_witness_refuses() {
     });
 }
 
+/// K1593
 #[test]
-#[should_panic(expected = "K1593: the old server gave a receipt")]
 fn a_witness_that_goes_back_to_before_its_word_renews_nothing_until_its_start_is_recorded() {
     run(async {
         let mut it = Three::new().await;
@@ -400,25 +402,172 @@ fn a_server_that_names_the_standby_as_its_witness_takes_a_home() {
     });
 }
 
-/// A standby of an earlier release rescues without asking for anybody's word.
+/// K1770: a standby of another release rescues without asking for anybody's word.
 #[test]
-#[should_panic(expected = "K1770: it signs with no lease")]
-fn a_server_whose_standby_speaks_another_version_stops_when_it_is_cut_off() {
+fn in_each_order_of_upgrades_a_group_goes_on_and_its_server_stops_once_it_is_cut_off() {
     use crate::reachable::versions::{Later, upgrade};
-    let signs = async |is_other_version| {
-        let scene = Scene::new(Policy::Full).await;
-        let (standby, witness) = (scene.site("standby").await, scene.home("witness").await);
-        scene.owner.set_standby(Some(&standby.hint())).await.unwrap();
-        sleep(seconds(5)).await;
-        if is_other_version {
-            upgrade(&standby, Later::Incompatible);
+    for (is_standby_foreign, is_witness_foreign) in [(false, false), (true, false), (true, true)] {
+        for dead in [0, 1] {
+            run(async {
+                let scene = Scene::new(Policy::Full).await;
+                let sites = [scene.site("standby").await, scene.home("witness").await];
+                scene.owner.set_standby(Some(&sites[0].hint())).await.unwrap();
+                sleep(seconds(5)).await;
+                for (site, is_foreign) in sites.iter().zip([is_standby_foreign, is_witness_foreign])
+                {
+                    is_foreign.then(|| upgrade(site, Later::Incompatible));
+                }
+                name_witness(&scene.first, &sites[1]);
+                let (wire, case) =
+                    (scene.wire(None), (is_standby_foreign, is_witness_foreign, dead));
+                for (cut, signs) in [(dead, true), (1 - dead, false)] {
+                    sleep(seconds(15)).await;
+                    assert!(confirms(&scene, &wire, 0).await, "{case:?}");
+                    part(&scene, &scene.first, &sites[cut]);
+                    for wait_s in [11, 60] {
+                        sleep(seconds(wait_s)).await;
+                        assert_eq!(confirms(&scene, &wire, 0).await, signs, "K1770: {case:?}");
+                    }
+                }
+                scene.first.server(0).confirm_silence().await.unwrap();
+                sleep(seconds(30)).await;
+                scene.say("on the operator's word").await;
+            });
         }
-        name_witness(&scene.first, &witness);
+    }
+}
+
+#[test]
+fn a_standby_rescues_from_no_server_of_another_release_and_is_fenced_once_both_speak_one() {
+    use crate::reachable::versions::{Later, upgrade};
+    for is_server_foreign in [true, false] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let (standby, witness) = (scene.site("standby").await, scene.home("witness").await);
+            scene.owner.set_standby(Some(&standby.hint())).await.unwrap();
+            sleep(seconds(5)).await;
+            if is_server_foreign {
+                upgrade(&scene.first, Later::Incompatible);
+                assert!(matches!(scene.owner.rescue(None).await, Err(Error::Stopped { .. })));
+                return assert_eq!(standby.status(0).groups, 0);
+            }
+            upgrade(&standby, Later::Incompatible);
+            name_witness(&scene.first, &witness);
+            sleep(seconds(30)).await;
+            standby.crash_all();
+            standby.start_all().await;
+            sleep(seconds(15)).await;
+            part(&scene, &scene.first, &standby);
+            let wire = scene.wire(None);
+            scene.first.each(|node| scene.world.cut("owner:0", node.address()));
+            scene.owner.rescue(None).await.unwrap();
+            assert!(!confirms(&scene, &wire, 0).await);
+        });
+    }
+}
+
+#[test]
+fn a_rescue_that_is_signed_ahead_outlasts_a_handoff_and_ends_with_its_owner() {
+    for is_passed_on in [false, true] {
+        run(async {
+            let it = Three::new().await;
+            let (scene, heir) = (&it.scene, it.scene.member().await);
+            scene.owner.sign_rescue_ahead().await.unwrap();
+            let target = scene.site("target").await;
+            scene.owner.hand_off(&target.hint()).await.unwrap();
+            scene.say("moved").await;
+            if is_passed_on {
+                scene.owner.pass_ownership(scene.stream, heir.id).await.unwrap();
+            }
+            sleep(seconds(10)).await;
+            target.crash_all();
+            let outcomes = it.standby.server(0).rescue(target.key(), false).await.unwrap();
+            if is_passed_on {
+                return assert!(matches!(outcomes[..], [(_, Reopening::NeedsOwner { .. })]));
+            }
+            assert!(matches!(outcomes[..], [(_, Reopening::Reopened { .. })]), "{outcomes:?}");
+            assert_eq!(scene.owner.send_text(scene.stream, "x").await.unwrap().header().tenure, 2);
+            scene.member().await;
+            scene.audit().await;
+        });
+    }
+}
+
+/// K1332
+#[test]
+fn a_group_that_is_rescued_from_a_slow_server_takes_the_time_that_its_owner_or_witness_confirms() {
+    for (is_owners, is_witnesses) in [(true, false), (false, true), (false, false)] {
+        run(async {
+            let it = Three::new().await;
+            let scene = &it.scene;
+            let sites = [&it.standby].into_iter().chain(is_witnesses.then_some(&it.witness));
+            sites.for_each(|site| site.each(|node| node.set_clock_offset(540)));
+            let device = scene.device(&key_of("owner"), <_>::default());
+            device.node.set_clock_offset(if is_owners { 540 } else { 0 });
+            device.group.standby().await.unwrap();
+            sleep(seconds(30)).await;
+            scene.first.crash_all();
+            device.group.rescue(None).await.unwrap();
+            let date = device.group.send_text(scene.stream, "rescued").await.unwrap().header().time;
+            let is_caught_up = date + 10 >= scene.wire(None).now() + 540;
+            assert_eq!(is_caught_up, is_owners || is_witnesses, "{is_owners}, {is_witnesses}");
+        });
+    }
+}
+
+/// K1775
+#[test]
+fn a_dismissal_during_a_rescue_leaves_the_group_served_while_its_standby_is_cut_off() {
+    run(async {
+        let it = Three::new().await;
+        let device = it.scene.device(&key_of("owner"), <_>::default());
+        // It thus knows where to tell the standby.
+        device.group.standby().await.unwrap();
+        part(&it.scene, &it.scene.first, &it.standby);
+        let dismiss = async {
+            sleep(seconds(2)).await;
+            device.group.set_standby(None).await.unwrap();
+        };
+        tokio::join!(it.scene.owner.rescue(None), dismiss).0.unwrap_err();
+        sleep(seconds(15)).await;
+        assert!(confirms(&it.scene, &it.scene.wire(None), 0).await, "K1775: nobody serves");
+        it.witness.crash_all();
         sleep(seconds(30)).await;
-        [&standby, &witness].into_iter().for_each(|site| part(&scene, &scene.first, site));
-        sleep(seconds(30)).await;
-        confirms(&scene, &scene.wire(None), 0).await
-    };
-    assert!(!run(signs(false)));
-    assert!(!run(signs(true)), "K1770: it signs with no lease");
+        it.scene.say("it needs no lease any more").await;
+    });
+}
+
+/// K1593
+#[test]
+fn a_witness_or_a_standby_that_goes_back_is_told_so_by_its_own_witness_and_renews_nothing() {
+    for is_witness in [true, false] {
+        run(async {
+            let mut it = Three::new().await;
+            let (wire, its_own) = (it.scene.wire(None), it.scene.home("its-own").await);
+            let site = if is_witness { &mut it.witness } else { &mut it.standby };
+            site.config.witness = Some(its_own.hint());
+            name_witness(site, &its_own);
+            sleep(seconds(30)).await;
+            let disks = site.back_up();
+            [&it.scene.first, &it.home].into_iter().for_each(|site| it.estrange(site));
+            it.scene.owner.rescue(None).await.unwrap();
+            if is_witness {
+                it.witness.restore(&disks).await;
+            } else {
+                its_own.each(|node| node.pause());
+                it.standby.restore(&disks).await;
+                it.scene.world.heal();
+                [&it.scene.first, &it.standby]
+                    .into_iter()
+                    .for_each(|site| part(&it.scene, site, &it.home));
+            }
+            for round in 0..10 {
+                sleep(seconds(3)).await;
+                assert!(!confirms(&it.scene, &wire, 0).await, "{is_witness}, {round}");
+                if round == 4 && !is_witness {
+                    its_own.each(|node| node.resume());
+                }
+            }
+        });
+    }
 }

@@ -3,7 +3,7 @@
 use futures::StreamExt;
 use futures::future::join_all;
 use guildhall_host::{Handler, Incoming, Route};
-use guildhall_protocol::{CopyChoice, Frame, Policy, Problem, Request};
+use guildhall_protocol::{CopyChoice, Frame, Policy, Problem};
 use guildhall_testhost::Uplink;
 
 use crate::harness::*;
@@ -81,7 +81,7 @@ async fn refuses_the_owners_order(scene: &Scene, site: &Site) -> bool {
     let chain = scene.owner.chain().unwrap();
     let order = key_of("owner").sign(chain.loss_order(site.key()));
     let (chain, choice) = (chain.part(0, None), CopyChoice::Named);
-    let request = Request::Reopen { chain, order, cosignature: None, choice };
+    let request = reopening(chain, order, choice);
     scene.wire(None).call((site, 0), &request).await == Frame::Problem(Problem::NotAllowed)
 }
 

@@ -95,7 +95,7 @@ fn a_rescue_that_failed_stays_undone_when_a_witness_returns_with_its_word() {
 }
 
 #[test]
-fn the_operator_uses_the_order_of_an_earlier_outage_only_by_naming_its_group() {
+fn the_operator_cannot_use_the_order_of_an_earlier_outage() {
     run(async {
         let it = Guarded::new().await;
         let isolate = || [&it.scene.first, &it.home].map(|site| part(&it.scene, &it.standby, site));
@@ -106,6 +106,7 @@ fn the_operator_uses_the_order_of_an_earlier_outage_only_by_naming_its_group() {
         it.standby.server(0).reopen(true).await.unwrap();
         assert_eq!(it.standby.status(0).groups, 0);
         it.standby.server(0).reopen_group(it.scene.owner.id(), true).await.unwrap();
-        assert_eq!(it.standby.status(0).groups, 1);
+        it.standby.server(0).rescue(it.scene.first.key(), true).await.unwrap();
+        assert_eq!(it.standby.status(0).groups, 0);
     });
 }

@@ -231,7 +231,7 @@ fn no_refused_order_shows_whether_a_former_standby_keeps_a_copy() {
             let chain = scene.owner.chain().unwrap();
             let ask = async |order, choice| {
                 let chain = chain.part(0, None);
-                let request = Request::Reopen { chain, order, cosignature: None, choice };
+                let request = reopening(chain, order, choice);
                 scene.wire(None).call((standby, 0), &request).await
             };
             // The owner's order that names this copy is not refused.

@@ -1,8 +1,7 @@
 //! The owner reopens a handoff's copy at its target, once the source is lost with no backup.
 
 use guildhall_client::Error;
-use guildhall_protocol::{Frame, Policy, Problem, Request};
-use guildhall_server::Reopening;
+use guildhall_protocol::{Frame, Policy, Problem};
 use guildhall_testhost::Uplink;
 
 use crate::harness::*;
@@ -50,7 +49,7 @@ fn a_promised_copy_is_reopened_although_no_release_is_known() {
             member.group.send_text(hidden, "before").await.unwrap();
             let target = lose_source(&scene, phase).await;
 
-            let tenure = scene.owner.reopen(Some(&target.hint())).await.unwrap();
+            let tenure = scene.owner.reopen_risking_fork(Some(&target.hint())).await.unwrap();
             assert_eq!(
                 (tenure.number, tenure.copied.is_some(), tenure.server),
                 (1, true, target.key())
@@ -105,17 +104,21 @@ fn a_released_copy_is_reopened_with_all_but_its_remainder() {
 }
 
 #[test]
-fn with_no_witness_the_order_waits_for_the_targets_operator_through_a_restart() {
+fn a_target_takes_no_group_from_a_source_that_may_still_serve_but_at_the_owners_risk() {
     run(async {
-        let scene = Scene::new(Policy::Full).await;
+        let (scene, home, _member) = witnessed().await;
         let target = lose_source(&scene, "sending").await;
-        assert_eq!(target.server(1).reopen(true).await, Ok(vec![]));
+        part(&scene, &scene.first, &home);
+        scene.first.each(|node| scene.world.cut("owner:0", node.address()));
+        scene.first.start_all().await;
         let ordered = scene.owner.reopen(Some(&target.hint())).await;
         assert_eq!(ordered, Err(Error::Stopped { server: target.key() }));
-        target.crash_all();
-        target.start_all().await;
-        let outcomes = target.server(1).reopen(true).await.unwrap();
-        assert!(matches!(outcomes[..], [(_, Reopening::Reopened { .. })]), "{outcomes:?}");
+        // Nor does the order fire later.
+        assert_eq!(target.server(1).reopen(true).await, Ok(vec![]));
+        assert_eq!(target.status(0).groups, 0);
+
+        [&scene.first, &home].into_iter().for_each(Site::crash_all);
+        scene.owner.reopen_risking_fork(Some(&target.hint())).await.unwrap();
         assert!(scene.say("after").await > ONE);
     });
 }
@@ -127,7 +130,7 @@ fn a_promised_copy_is_reopened_from_the_targets_own_backup() {
         let target = lose_source(&scene, "sending").await;
         target.settle().await;
         target.restore(&vec![target.back_up().remove(2); 3]).await;
-        assert_eq!(scene.owner.reopen(Some(&target.hint())).await.unwrap().number, 1);
+        assert_eq!(scene.owner.reopen_risking_fork(Some(&target.hint())).await.unwrap().number, 1);
         assert!(scene.say("after").await > ONE);
     });
 }
@@ -139,12 +142,7 @@ fn only_the_owner_has_a_promised_copy_reopened() {
         let target = lose_source(&scene, "sending").await;
         let chain = scene.owner.chain().unwrap();
         let order = key_of("stranger").sign(chain.loss_order(target.key()));
-        let request = Request::Reopen {
-            chain: chain.part(0, None),
-            order,
-            cosignature: None,
-            choice: guildhall_protocol::CopyChoice::Named,
-        };
+        let request = reopening(chain.part(0, None), order, guildhall_protocol::CopyChoice::Named);
         let answer = scene.wire(None).call((&target, 0), &request).await;
         assert_eq!(answer, Frame::Problem(Problem::NotAllowed));
         assert!(target.is_in_phase("promised"));

@@ -453,12 +453,7 @@ fn it_signs_no_rescue_before_its_copy_is_whole_and_tells_only_the_owner_when_tha
         let order = stranger.sign(chain.loss_order(server));
         let requests = [
             Request::Lag { clock: 0, word: stranger.sign(word), cosignature: None },
-            Request::Reopen {
-                chain: chain.part(0, None),
-                order,
-                cosignature: None,
-                choice: CopyChoice::Rescue,
-            },
+            reopening(chain.part(0, None), order, CopyChoice::Rescue),
         ];
         let probe = async || {
             for request in &requests {
@@ -479,7 +474,7 @@ fn it_signs_no_rescue_before_its_copy_is_whole_and_tells_only_the_owner_when_tha
 }
 
 #[test]
-fn with_no_witness_a_rescue_waits_for_the_standbys_operator() {
+fn with_no_witness_a_rescue_waits_for_the_owners_risk() {
     run(async {
         let it = Guarded::new().await;
         it.scene.first.crash_all();
@@ -488,7 +483,8 @@ fn with_no_witness_a_rescue_waits_for_the_standbys_operator() {
         let stopped = Error::Stopped { server: it.standby.key() };
         assert_eq!(it.scene.owner.rescue(None).await, Err(stopped));
         let outcomes = it.standby.server(0).reopen_group(it.scene.owner.id(), true).await.unwrap();
-        assert!(matches!(outcomes[..], [(_, Reopening::Reopened { .. })]), "{outcomes:?}");
+        assert_eq!(outcomes, []);
+        it.scene.owner.rescue_risking_fork(None).await.unwrap();
         it.rescue().await;
     });
 }
@@ -507,12 +503,7 @@ fn a_former_owner_gets_no_rescue_and_a_new_one_finds_the_standby_by_herself() {
         scene.first.crash_all();
 
         let order = key_of("owner").sign(chain.loss_order(it.standby.key()));
-        let request = Request::Reopen {
-            chain: chain.part(0, None),
-            order,
-            cosignature: None,
-            choice: CopyChoice::Rescue,
-        };
+        let request = reopening(chain.part(0, None), order, CopyChoice::Rescue);
         scene.wire(None).call((&it.standby, 0), &request).await;
         let refused = former.rescue(Some(&it.standby.hint())).await;
         assert_eq!((refused, it.standby.status(0).groups), (Err(Refusal::NotAllowed.into()), 0));

@@ -22,12 +22,7 @@ fn an_order_that_reaches_every_replica_at_once_makes_one_loss() {
         it.scene.first.crash_all();
         let chain = it.scene.owner.chain().unwrap();
         let order = key_of("owner").sign(chain.loss_order(it.standby.key()));
-        let request = Request::Reopen {
-            chain: chain.part(0, None),
-            order,
-            cosignature: None,
-            choice: CopyChoice::Rescue,
-        };
+        let request = reopening(chain.part(0, None), order, CopyChoice::Rescue);
         it.home.each(|node| node.pause());
         let at_replica = async |replica| {
             let (wire, operator) = (it.scene.wire(None), it.standby.server(replica));
@@ -55,7 +50,7 @@ fn the_operator_takes_no_working_group_by_the_order_of_a_rescue_that_failed() {
         others.iter().for_each(|site| part(&it.scene, &it.standby, site));
         assert!(matches!(it.scene.owner.rescue(None).await, Err(Error::Stopped { .. })));
         assert_eq!(it.standby.server(0).reopen(false).await, Ok(vec![]));
-        assert_eq!(it.standby.status(0).kept_orders, [it.scene.owner.id()]);
+        assert_eq!(it.standby.status(0).kept_orders, []);
         it.scene.world.heal();
         part(&it.scene, &it.standby, &it.scene.first);
         it.scene.say("confirmed").await;

@@ -83,34 +83,48 @@ fn a_member_with_no_home_finds_a_group_whose_old_server_was_safe_to_retire() {
     });
 }
 
+/// The standby is far from a newcomer, and cut off from the old server, which is near. With no witness that
+/// one goes on signing. Returns whether the newcomer has joined at the standby.
+async fn joins_at_a_distant_rescuer(has_witness: bool, is_risked: bool, options: Options) -> bool {
+    let scene = Scene::new(Policy::Full).await;
+    let (standby, home) = (scene.site("standby").await, scene.home("home").await);
+    if has_witness {
+        scene.join(&scene.resident(&home).await).await;
+    }
+    scene.owner.set_standby(Some(&standby.hint())).await.unwrap();
+    sleep(seconds(5)).await;
+    let link = scene.owner.invite(&[scene.stream], HOUR, None).await.unwrap();
+    sleep(seconds(5)).await;
+    for site in [&scene.first].into_iter().chain(is_risked.then_some(&home)) {
+        part(&scene, &standby, site);
+        site.each(|node| scene.world.cut("owner:0", node.address()));
+    }
+    if scene.owner.rescue(None).await.is_err() {
+        assert!(is_risked);
+        scene.owner.rescue_risking_fork(None).await.unwrap();
+    }
+    standby.alter(|_, response| response.then(|frame| sleep(ms(200)).map(|()| frame)).boxed());
+    let newcomer = scene.device(&key_of("newcomer"), options).group;
+    newcomer.join(&link, &View::default()).await.unwrap();
+    newcomer.chain().unwrap().current().server == standby.key()
+}
+
 #[test]
 fn a_newcomer_hears_of_a_rescue_from_a_distant_standby_although_the_old_server_answers_first() {
+    assert!(run(joins_at_a_distant_rescuer(true, false, Options::default())));
     for has_witness in [false, true] {
-        run(async {
-            let scene = Scene::new(Policy::Full).await;
-            let (standby, home) = (scene.site("standby").await, scene.home("home").await);
-            if has_witness {
-                scene.join(&scene.resident(&home).await).await;
-            }
-            scene.owner.set_standby(Some(&standby.hint())).await.unwrap();
-            sleep(seconds(5)).await;
-            let link = scene.owner.invite(&[scene.stream], HOUR, None).await.unwrap();
-            sleep(seconds(5)).await;
-            for site in [&scene.first, &home] {
-                part(&scene, &standby, site);
-                site.each(|node| scene.world.cut("owner:0", node.address()));
-            }
-            assert!(scene.owner.rescue(None).await.is_err());
-            standby.server(0).reopen_group(scene.owner.id(), true).await.unwrap();
-            standby
-                .alter(|_, response| response.then(|frame| sleep(ms(200)).map(|()| frame)).boxed());
-            // The operator has taken the risk, so the old server signs. Only a strict client waits for the standby.
-            let strict =
-                scene.device(&key_of("strict"), Options { vouches: false, ..<_>::default() }).group;
-            strict.join(&link, &View::default()).await.unwrap();
-            assert_eq!(strict.chain().unwrap().current().server, standby.key(), "{has_witness}");
-        });
+        let strict = Options { vouches: false, ..<_>::default() };
+        assert!(run(joins_at_a_distant_rescuer(has_witness, true, strict)), "{has_witness}");
     }
+}
+
+/// No standby may slow a join, so only a strict client waits for one.
+#[test]
+#[should_panic(expected = "K61: the newcomer has joined at the old server")]
+fn so_does_the_default_client_after_a_rescue_that_risked_a_fork() {
+    let joins =
+        |has_witness| run(joins_at_a_distant_rescuer(has_witness, true, Options::default()));
+    assert!(joins(false) && joins(true), "K61: the newcomer has joined at the old server");
 }
 
 #[test]
@@ -200,7 +214,7 @@ fn a_loss_takes_the_name_in_the_last_common_slot_only_if_it_was_purged_alone() {
             assert_eq!(second.files_with(b"LAST NAME").is_empty(), count == 1);
             second.crash_all();
             owner.reopen(Some(&site.hint())).await.unwrap_err();
-            site.server(0).reopen(true).await.unwrap();
+            owner.reopen_risking_fork(Some(&site.hint())).await.unwrap();
             sleep(seconds(120)).await;
             assert_eq!(
                 site.files_with(b"LAST NAME").is_empty(),

@@ -181,12 +181,11 @@ impl Twin {
         wire.tenure += 1;
         let mut requests = vec![
             Request::Chain { group, known: 0, last: None },
-            Request::Reopen {
-                chain: part.clone(),
-                order: outsider.sign(chain.loss_order(server)),
-                cosignature: None,
-                choice: guildhall_protocol::CopyChoice::Named,
-            },
+            reopening(
+                part.clone(),
+                outsider.sign(chain.loss_order(server)),
+                guildhall_protocol::CopyChoice::Named,
+            ),
             Request::Lag {
                 clock: 0,
                 word: outsider.sign(guildhall_protocol::Endorsement { server, group, chain: part }),

@@ -54,6 +54,9 @@ impl Split {
     async fn heal(&self) {
         self.scene.world.heal();
         sleep(seconds(60)).await;
+        // The beaten branch must outlast a restart.
+        self.scene.first.crash_all();
+        self.scene.first.start_all().await;
     }
 
     /// Whether `link` admits a newcomer. Its invite must, in a link of the branch that has won.
@@ -69,7 +72,6 @@ impl Split {
 }
 
 #[test]
-#[should_panic(expected = "K1032: the link of a long branch is dead")]
 fn a_link_works_whose_branch_is_too_long_for_the_settlement_to_carry() {
     run(async {
         let it = Split::new().await;
@@ -82,7 +84,6 @@ fn a_link_works_whose_branch_is_too_long_for_the_settlement_to_carry() {
 }
 
 #[test]
-#[should_panic(expected = "K1032: the link of another owner's branch is dead")]
 fn a_link_works_whose_branch_a_later_owner_has_settled_away() {
     run(async {
         let it = Split::new().await;
@@ -98,7 +99,6 @@ fn a_link_works_whose_branch_a_later_owner_has_settled_away() {
 }
 
 #[test]
-#[should_panic(expected = "K1032: the link of an operator's branch is dead")]
 fn a_link_works_whose_branch_has_lost_with_no_settlement() {
     run(async {
         let it = Split::new().await;

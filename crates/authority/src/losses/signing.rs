@@ -7,6 +7,7 @@ use guildhall_protocol::{Chain, GroupId, Loss, Record, SecretKey};
 use guildhall_tenure::lease::Attempt;
 use tokio::time::Instant;
 
+use super::grounds::lacks_settlement;
 use crate::rollback::begin_ticks;
 use crate::{Authority, Reopening};
 
@@ -14,13 +15,10 @@ use crate::{Authority, Reopening};
 pub struct Rescue {
     /// The one that must still be under way. There is none if the standby had no say, and a person took the risk.
     pub attempt: Option<Attempt>,
+    /// Whether someone else's clock agrees with this server's, so that the group may take its time.
+    pub is_time_agreed: bool,
     /// Homes are asked for lost keys only before this. They submit the rest to the new tenure.
     pub keys_by: Instant,
-}
-
-/// A plain loss could outrank the rival, and make two servers take turns.
-pub fn lacks_settlement(known: &Known) -> bool {
-    known.is_disputed() && known.order.as_ref().is_none_or(|it| it.value.settles.is_none())
 }
 
 impl Authority {
@@ -64,8 +62,10 @@ impl Authority {
         let salt = self.replica.host.random.bytes();
         let is_late = rescue.as_ref().is_some_and(|it| it.keys_by <= Instant::now());
         let keys = if is_late { Vec::new() } else { self.lost_keys(copy).await };
-        let command = match rescue.and_then(|it| it.attempt) {
-            Some(attempt) => Command::Rescue { attempt, known, key, salt, missing, keys },
+        let command = match rescue {
+            Some(Rescue { attempt, is_time_agreed, .. }) => {
+                Command::Rescue { attempt, is_time_agreed, known, key, salt, missing, keys }
+            }
             None => Command::DeclareLoss { known, key, salt, missing, keys },
         };
         self.propose_loss(&chain, &command).await
@@ -109,7 +109,7 @@ impl Authority {
         self.propose_loss(chain, &Command::BeginLoss { group, record, salt, missing, keys }).await
     }
 
-    async fn propose_loss(&self, chain: &Chain, command: &Command) -> Reopening {
+    async fn propose_loss(self: &Arc<Self>, chain: &Chain, command: &Command) -> Reopening {
         let (group, tenure) = (chain.group(), chain.current());
         // Machines that replace these must have begun their ticks later, however soon that is.
         let run = || u64::from_le_bytes(std::array::from_fn(|index| tenure.record.0[index]));
@@ -119,12 +119,13 @@ impl Authority {
         if matches!(self.replica.shard(group).propose(command).await, Ok(Outcome::Done)) {
             tracing::warn!(%group, loss = tenure.loss, copied = tenure.copied, "reopened by a declared loss");
             self.replica.announce_chain(group);
+            self.record_now();
         }
         self.fate_of(chain)
     }
 
     /// What has become of the loss that ends `chain`. Another call may have begun it.
-    fn fate_of(&self, chain: &Chain) -> Reopening {
+    pub(super) fn fate_of(&self, chain: &Chain) -> Reopening {
         let (view, tenure) = (self.replica.shard(chain.group()).view(), chain.current());
         let held = view.groups.get(&TenureId::current(chain));
         let serves =
