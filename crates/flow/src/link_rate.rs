@@ -1,8 +1,11 @@
 //! How fast a process may send what can wait, so that its link keeps no queue. No I/O and no clock.
 //!
 //! Some writes are watched until they are acknowledged. One that is prompt shows that the link is free,
-//! whatever the others met on their own ways. Only if a crowd's are all late is the link full. There
-//! is no limit until then.
+//! whatever the others met on their own ways. Only if more are late in a row than chance
+//! explains is the link full. There is no limit until then.
+//!
+//! A queue makes writes late in runs, and readers' own jitter makes them late at random. So the chance
+//! is taken from the writes that follow a prompt one, which a full link hardly changes.
 
 use std::time::{Duration, Instant};
 
@@ -10,9 +13,15 @@ use std::time::{Duration, Instant};
 pub const LATE_AFTER: Duration = Duration::from_millis(8);
 /// At most one write is watched in each.
 const PROBE_GAP: Duration = Duration::from_millis(2);
-/// So many late writes in a row, within so long, show a full link.
+/// At least so many late writes in a row, within so long, show a full link.
 const LATE_RUN: (u32, Duration) = (8, Duration::from_secs(1));
-/// The rate then falls to this part of what was sent.
+/// The readers' own ways make such a run no more often than this.
+const FALSE_ALARMS: f64 = 1e-6;
+/// Their chance to be late is taken from about so many writes.
+const CHANCE_WRITES: f64 = 200.0;
+/// Until that is known, so many cuts that bring no prompt write show that all the readers are late by themselves.
+const VAIN_CUTS: u32 = 100;
+/// On a full link the rate falls to this part of what was sent.
 const CUT: f64 = 0.8;
 /// While it holds something back, it grows by this part in each second, times the seconds since the cut.
 const GROWTH: f64 = 0.6;
@@ -38,6 +47,12 @@ pub struct LinkRate {
     probe_due: Instant,
     /// How many writes in a row were late, and when the first was sent.
     late: (u32, Instant),
+    /// Whether the last was prompt.
+    was_prompt: bool,
+    /// Since the last that was.
+    vain_cuts: u32,
+    /// The chance that a write is late on a free link, and how many writes that rests on.
+    chance: (f64, f64),
     grown_at: Instant,
 }
 
@@ -45,7 +60,18 @@ impl LinkRate {
     /// With no limit.
     pub fn new(now: Instant) -> Self {
         let (sent, late) = ((0.0, now), (0, now));
-        Self { limit: None, paid_at: now, sent, probe_due: now, late, grown_at: now }
+        let (was_prompt, vain_cuts, chance) = (false, 0, (0.0, 1.0));
+        Self {
+            limit: None,
+            paid_at: now,
+            sent,
+            probe_due: now,
+            late,
+            was_prompt,
+            vain_cuts,
+            chance,
+            grown_at: now,
+        }
     }
 
     /// When more may go, unless that is now.
@@ -73,7 +99,8 @@ impl LinkRate {
     /// Whether the link has no queue, as far as is known. A connection that begins behind one takes
     /// that for a part of its own way.
     pub fn is_clear(&self, now: Instant) -> bool {
-        self.late.0 < 2 && self.limit.is_none_or(|(_, cut_at)| now > cut_at + 4 * METER)
+        self.late.0 < self.telling_run() / 4
+            && self.limit.is_none_or(|(_, cut_at)| now > cut_at + 4 * METER)
     }
 
     /// Takes what became of a write that was watched from `sent` on, and whether its connection began
@@ -84,7 +111,13 @@ impl LinkRate {
             return;
         }
         let since = now - std::mem::replace(&mut self.grown_at, now);
+        if (began_clear || !is_prompt) && std::mem::replace(&mut self.was_prompt, is_prompt) {
+            let (chance, writes) = &mut self.chance;
+            *writes = (*writes + 1.0).min(CHANCE_WRITES);
+            *chance += (f64::from(!is_prompt) - *chance) / *writes;
+        }
         if is_prompt {
+            self.vain_cuts = 0;
             self.late.0 = if began_clear { 0 } else { self.late.0 };
             if let Some((rate, cut_at)) = self.limit.as_mut().filter(|_| self.paid_at > now) {
                 let growth = (GROWTH * (now - *cut_at).as_secs_f64()).min(GROWTH_MAX);
@@ -94,12 +127,21 @@ impl LinkRate {
         }
         let goes_on = self.late.0 > 0 && sent < self.late.1 + LATE_RUN.1;
         self.late = if goes_on { (self.late.0 + 1, self.late.1) } else { (1, sent) };
-        if self.late.0 >= LATE_RUN.0 {
+        if self.late.0 >= self.telling_run() {
             let rate = self.limit.map_or(f64::MAX, |it| it.0);
             // A link that others fill is left to them gradually, however little was sent just now.
             let used = self.sent_per_s(now).min(rate).max(self.limit.map_or(0.0, |it| it.0 / 2.0));
             (self.limit, self.late.0) = (Some(((used * CUT).max(RATE_MIN), now)), 0);
+            self.vain_cuts += 1;
+            if self.vain_cuts >= VAIN_CUTS && self.chance.1 < CHANCE_WRITES {
+                (self.limit, self.chance) = (None, (1.0, 1.0));
+            }
         }
+    }
+
+    /// How many late writes in a row show a full link.
+    fn telling_run(&self) -> u32 {
+        ((FALSE_ALARMS.ln() / self.chance.0.ln()).abs() as u32).max(LATE_RUN.0)
     }
 
     fn sent_per_s(&self, now: Instant) -> f64 {
@@ -116,8 +158,8 @@ mod tests {
     const STEP: Duration = Duration::from_micros(100);
 
     /// Offers 20 MB/s to a link for 20 s. Returns what it carried in each of the last 10, and its
-    /// longest queue in those. One in `prompt_every` of the readers has no slow way of their own.
-    fn offer(bytes_per_s: f64, prompt_every: u32) -> (f64, Duration) {
+    /// longest queue in those. The readers' own ways make the writes late whose numbers say so.
+    fn offer(bytes_per_s: f64, mut is_late: impl FnMut(u32) -> bool) -> (f64, Duration) {
         let began = Instant::now();
         let (mut rate, mut free_at, mut probes) = (LinkRate::new(began), began, VecDeque::new());
         let (mut carried, mut longest, mut readers) = (0.0, Duration::ZERO, 0);
@@ -137,7 +179,7 @@ mod tests {
                 }
                 if rate.wants_probe(now) {
                     readers += 1;
-                    probes.push_back((now, queue < LATE_AFTER && readers % prompt_every == 0));
+                    probes.push_back((now, queue < LATE_AFTER && !is_late(readers)));
                 }
             }
             longest = if step < 100_000 { Duration::ZERO } else { longest.max(queue) };
@@ -148,7 +190,7 @@ mod tests {
     #[test]
     fn a_narrow_link_is_kept_nearly_full_with_a_short_queue() {
         for link in [1e6, 7.5e6, 15e6] {
-            let (carried, longest) = offer(link, 1);
+            let (carried, longest) = offer(link, |_| false);
             assert!(carried > 0.8 * link, "{carried} of {link}");
             assert!(longest < Duration::from_millis(40), "{longest:?} at {link}");
         }
@@ -156,6 +198,30 @@ mod tests {
 
     #[test]
     fn readers_on_slow_ways_of_their_own_hold_back_nobody_on_a_wide_link() {
-        assert_eq!(offer(100e6, 5).0, 20e6);
+        assert_eq!(offer(100e6, |reader| reader % 5 > 0).0, 20e6);
+    }
+
+    /// So many in a hundred are late, at random.
+    fn jitter(percent: u64) -> impl FnMut(u32) -> bool {
+        let mut dice = 1_u64;
+        move |_| {
+            dice = dice.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            (dice >> 33) % 100 < percent
+        }
+    }
+
+    #[test]
+    fn jittery_phones_get_all_of_a_wide_link() {
+        let carried = [30, 50, 80, 95, 100].map(|percent| offer(100e6, jitter(percent)).0);
+        assert_eq!(carried, [20e6; 5]);
+    }
+
+    #[test]
+    fn a_narrow_link_is_found_among_jittery_phones() {
+        for percent in [30, 50] {
+            let (carried, longest) = offer(7.5e6, jitter(percent));
+            assert!(carried > 0.8 * 7.5e6, "{carried} with {percent}%");
+            assert!(longest < Duration::from_millis(60), "{longest:?} with {percent}%");
+        }
     }
 }
