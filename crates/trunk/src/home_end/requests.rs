@@ -6,7 +6,7 @@ use super::peer::{Health, Purpose};
 use super::{Action, HomeEnd, Links, RequestId};
 use crate::Class;
 
-/// How often one request is sent: to each of an authority's replicas, if all refuse it.
+/// How often one request is sent since any outage: to each of an authority's replicas, if all refuse it.
 const SENDS_MAX: u32 = 3;
 /// A request leaves the trunk's replica for one that has so many fewer under way. So a quiet home
 /// keeps to one connection.
@@ -30,6 +30,8 @@ fn margin(class: Class) -> usize {
 pub(super) struct Request {
     class: Class,
     sends: u32,
+    /// How many of those were made before the last outage ended.
+    forgiven: u32,
     /// Where it is under way.
     peer: Option<usize>,
     /// Replicas that have refused it since the trunk last moved.
@@ -48,8 +50,10 @@ impl HomeEnd {
         self.arrivals.truncate(JOIN_MARGIN - 1);
         self.arrivals.push_front(now);
         let refused_by = Vec::new();
-        self.requests
-            .insert(id, Request { class, sends: 0, peer: None, refused_by, is_riding: false });
+        self.requests.insert(
+            id,
+            Request { class, sends: 0, forgiven: 0, peer: None, refused_by, is_riding: false },
+        );
         self.queued.insert(id);
     }
 
@@ -102,6 +106,13 @@ impl HomeEnd {
         }
     }
 
+    /// An outage has ended. What a request met during it shows nothing of what it will meet now.
+    pub(super) fn forgive_sends(&mut self) {
+        for request in self.requests.values_mut() {
+            (request.forgiven, request.refused_by) = (request.sends, Vec::new());
+        }
+    }
+
     /// Takes back what is under way at `peer`.
     pub(super) fn recall(&mut self, peer: usize) {
         for id in std::mem::take(&mut self.peers[peer].requests) {
@@ -150,10 +161,21 @@ impl HomeEnd {
         let opening = self.ride().map(|(_, opening)| opening);
         while let Some(id) = self.queued.pop_first() {
             let request = &self.requests[&id];
-            let Some(peer) = self.choose(request, target).filter(|_| request.sends < SENDS_MAX)
-            else {
-                self.remove_request(id);
-                self.actions.push_back(Action::Fail(id, None));
+            let has_sends = request.sends < request.forgiven + SENDS_MAX;
+            let Some(peer) = self.choose(request, target).filter(|_| has_sends) else {
+                // Those that are left may be gone with an outage that is beginning or ending. A ping tells.
+                let is_unasked = |peer| !request.refused_by.contains(&peer);
+                if has_sends
+                    && self.can_spread(target)
+                    && (self.siblings..self.peers.len()).any(is_unasked)
+                {
+                    self.requests.entry(id).and_modify(|request| request.refused_by.clear());
+                    self.held.insert(id);
+                    self.peers[target].ping_by(now);
+                } else {
+                    self.remove_request(id);
+                    self.actions.push_back(Action::Fail(id, None));
+                }
                 continue;
             };
             let Some(request) = self.requests.get_mut(&id) else { continue };

@@ -95,6 +95,9 @@ impl HomeEnd {
     /// The trunk's replica has shown that it is current.
     pub(super) fn end_search(&mut self, is_new_trunk: bool, now: Instant, links: &impl Links) {
         let was_searching = std::mem::take(&mut self.tries) > 0;
+        if self.outage.is_some() {
+            self.forgive_sends();
+        }
         (self.turn, self.retry_at, self.outage, self.refusal) = (0, now, None, None);
         self.release_held(is_new_trunk);
         self.dispatch(now, links);

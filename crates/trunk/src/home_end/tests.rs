@@ -231,6 +231,31 @@ fn a_request_that_a_working_replica_refuses_goes_to_each_other_once() {
 }
 
 #[test]
+fn sends_to_replicas_that_were_paused_do_not_count_once_the_outage_is_over() {
+    let mut rig = Rig::established(0);
+    rig.request(WRITE);
+    rig.tell(Event::RequestFailed { id: 0, send: 1, is_refused: false });
+    assert_eq!(rig.pong(0), ["send 0 to 0"]);
+    rig.wait(5000);
+    assert!(rig.end.outage().is_some());
+    assert_eq!(rig.tell(Event::Confirmed(2)), ["send 0 to 2"]);
+    assert_eq!(rig.refuse(0, 3), ["ping 2"]);
+    (0..2).for_each(|peer| drop(rig.tell(Event::Confirmed(peer))));
+    assert_eq!(rig.tell(Event::Confirmed(2)), ["send 0 to 0"]);
+}
+
+#[test]
+fn a_request_that_one_replica_has_refused_is_held_while_the_others_are_silent() {
+    let mut rig = Rig::established(0);
+    rig.request(WRITE);
+    rig.tell(Event::ProbeFailed { peer: 2, refusal: None });
+    assert_eq!(rig.refuse(0, 1), ["ping 0"]);
+    assert_eq!(rig.pong(0), ["send 0 to 1"]);
+    assert_eq!(rig.wait(400), ["180 ping 1", "360 ping 0"]);
+    assert_eq!(rig.pong(0), ["send 0 to 0"]);
+}
+
+#[test]
 fn the_hop_to_a_sibling_neither_spreads_nor_tries_again() {
     let mut rig = Rig::established(1);
     (0..50).for_each(|id| assert_eq!(rig.request(WRITE), [format!("send {id} to 0")]));
