@@ -13,7 +13,7 @@ use guildhall_tail::NextHub;
 use parking_lot::Mutex;
 
 use crate::base::Base;
-use crate::sole_trunks::SoleTrunks;
+use crate::trunk_shares::TrunkShares;
 use crate::upstreams::Upstreams;
 use crate::{Directory, Place};
 
@@ -49,7 +49,7 @@ pub struct Home {
     pub(crate) sibling_dials: Scheduler<PublicKey>,
     /// How many groups each user has been the first to look up here, since the start.
     pub(crate) introduced: Mutex<BTreeMap<PublicKey, u32>>,
-    pub(crate) sole_trunks: SoleTrunks,
+    pub(crate) trunk_shares: TrunkShares,
     pub(crate) upstreams: Arc<Upstreams>,
 }
 
@@ -71,7 +71,7 @@ impl Home {
     ) -> Arc<Self> {
         let base = Arc::new(Base { serving, place, directory: Box::new(directory) });
         let upstreams = Upstreams::start(base.clone());
-        let sole_trunks = SoleTrunks::new(base.clone(), upstreams.clone());
+        let trunk_shares = TrunkShares::new(base.clone(), upstreams.clone());
         let (asking, introduced) = Default::default();
         let (dials, sibling_dials) = dials(&base);
         Arc::new(Self {
@@ -81,7 +81,7 @@ impl Home {
             local,
             asking,
             introduced,
-            sole_trunks,
+            trunk_shares,
             upstreams,
         })
     }

@@ -28,9 +28,9 @@ mod outage;
 mod proxy;
 mod scout;
 mod siblings;
-mod sole_trunks;
 #[cfg(test)]
 mod tests;
+mod trunk_shares;
 mod upstream;
 mod upstreams;
 mod way;

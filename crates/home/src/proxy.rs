@@ -151,7 +151,7 @@ impl Home {
                 let _held = self.hold_write(&lookup, &request).await?;
                 let upstream = match is_own {
                     true => self.upstreams.for_group(group, &self.base.directory.card()),
-                    false => self.sole_trunks.trunk_for(
+                    false => self.trunk_shares.trunk_for(
                         user,
                         group,
                         known.card.as_ref().ok_or(Problem::UnknownGroup)?,

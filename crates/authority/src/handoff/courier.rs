@@ -254,7 +254,9 @@ impl Courier {
         if body.len() <= size || is_offer {
             drop(turn);
             // An acceptance lists every stream. No other answer is long, and many are awaited at once.
-            let bytes_max = if is_offer { FRAME_BYTES_MAX } else { ERRAND_BYTES_MAX };
+            // An acceptance has 40 bytes for each stream, of which this replica holds 7 KiB.
+            let listing = (self.replica.host.memory_bytes / 128).min(FRAME_BYTES_MAX as u64);
+            let bytes_max = ERRAND_BYTES_MAX + if is_offer { listing as usize } else { 0 };
             return self
                 .next(&mut self.call(replica, lane, body, bytes_max).await?)
                 .await?

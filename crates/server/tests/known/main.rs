@@ -16,7 +16,6 @@ mod healed_splits;
 mod leaving;
 mod leftovers;
 mod mistaken_words;
-mod mock_servers;
 mod slow_phones;
 #[allow(dead_code)]
 mod stage;

@@ -15,6 +15,7 @@ pub mod inheritance;
 pub mod large_writes;
 pub mod many_homes;
 pub mod memory;
+pub mod mock_servers;
 pub mod outages;
 pub mod overload;
 pub mod queues;

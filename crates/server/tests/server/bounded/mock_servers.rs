@@ -13,7 +13,8 @@ use guildhall_protocol::{
 use guildhall_server::peers::PeerRequest;
 
 use crate::harness::*;
-use crate::stage::MIB;
+
+const MIB: u64 = 1 << 20;
 
 /// As with 512 open files.
 const SOCKETS: usize = 64;
@@ -87,15 +88,13 @@ async fn sockets_taken_by(users: usize) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "K84: four users' trunks have taken every socket")]
 fn four_users_trunks_leave_their_home_a_socket() {
     let [one, four] = [1, 4].map(|users| run(sockets_taken_by(users)));
     assert!((1..=SOCKETS / 4).contains(&one), "{one}");
-    assert!(four < SOCKETS, "K84: four users' trunks have taken every socket: {four} for {one}");
+    assert!(four < SOCKETS, "four users' trunks have taken every socket: {four} for {one}");
 }
 
 #[test]
-#[should_panic(expected = "K52: the source holds more of one answer than it has memory")]
 fn a_source_reads_no_more_of_the_answer_to_an_offer_than_it_has_room_for() {
     const MEMORY_MIB: u64 = 32;
     static PIECE: [u8; MIB as usize] = [0; MIB as usize];
@@ -123,7 +122,7 @@ fn a_source_reads_no_more_of_the_answer_to_an_offer_than_it_has_room_for() {
         let most_mib = most_mib.load(Relaxed);
         assert!(
             most_mib < MEMORY_MIB,
-            "K52: the source holds more of one answer than it has memory: {most_mib} MiB"
+            "the source holds more of one answer than it has memory: {most_mib} MiB"
         );
     });
 }
