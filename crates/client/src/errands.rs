@@ -9,7 +9,7 @@ use guildhall_host::{Lane, Route};
 use guildhall_link::{Hedge, Link};
 use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{ChainPart, Contest, Frame, Request};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::ask::TimeProbe;
 use crate::attempt::Attempt;
@@ -79,7 +79,9 @@ impl Group {
             Decision::Check { limit } => {
                 Event::Checked { outcome: self.try_way(Way::Home, after(limit)).await }
             }
-            Decision::Search { source, limit } => self.search(source as usize, after(limit)).await,
+            Decision::Search { source, limit, line_limit } => {
+                self.search(source as usize, [limit, line_limit].map(after)).await
+            }
             Decision::Vouch => return drop(timeout(VOUCH_LIMIT, self.vouch()).await),
             _ => return,
         };
@@ -121,7 +123,7 @@ impl Group {
         links
     }
 
-    async fn search(&self, index: usize, deadline: Instant) -> Event {
+    async fn search(&self, index: usize, deadlines: [Instant; 2]) -> Event {
         let sources = self.sources();
         let is_last = index + 1 >= sources.len();
         if index == 0 {
@@ -132,7 +134,7 @@ impl Group {
         let Some(source) = sources.get(index) else {
             return Event::Searched { outcome: Outcome::Failed, is_last };
         };
-        let outcome = match self.consult(source, self.hedge(), deadline).await {
+        let outcome = match self.consult_in_line(source, self.hedge(), deadlines).await {
             Ok(records) => {
                 self.finder().shown.push((source.clone(), records));
                 self.correct_sources();
@@ -156,11 +158,30 @@ impl Group {
         hedge: Hedge,
         deadline: Instant,
     ) -> Result<u32, Fault> {
+        self.consult_in_line(source, hedge, [deadline; 2]).await
+    }
+
+    /// The same, with a later deadline for a source that has the user in line.
+    async fn consult_in_line(
+        &self,
+        source: &Arc<Link>,
+        hedge: Hedge,
+        [deadline, in_line]: [Instant; 2],
+    ) -> Result<u32, Fault> {
         let borrowed = Borrowed(self, source);
         let began = Moment::now(&*self.client().clock());
         let signs = source.signs();
-        let part = timeout_at(deadline, self.ask_chain(source, hedge)).await;
-        let part = part.unwrap_or(Err(Fault::Silent));
+        let overdue = async {
+            sleep_until(deadline).await;
+            if source.is_busy(Lane::Live) {
+                sleep_until(in_line).await;
+            }
+        };
+        let part = tokio::select! {
+            biased;
+            part = self.ask_chain(source, hedge) => part,
+            () = overdue => Err(Fault::Silent),
+        };
         // A loss may have been declared with no word of this client's branch, which its owner could
         // then not settle. Any other rival is a liar's, and showing it would stop an honest server.
         let is_rival = |part| {

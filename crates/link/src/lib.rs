@@ -79,7 +79,7 @@ struct Health {
     called: u32,
     /// The last failure, if every replica has failed since one answered with more than the chain.
     out_at: Option<Instant>,
-    /// When a replica last had this caller in line. It is busy, so that being late shows nothing.
+    /// When a replica last had this caller in line.
     in_line_at: Option<Instant>,
 }
 
@@ -149,6 +149,12 @@ impl Link {
         let is_any =
             |stage| (0..self.addresses.len()).any(|it| self.stage(it, lane) == Some(stage));
         is_any(Stage::InLine) && !is_any(Stage::Open)
+    }
+
+    /// The same, or one has lately had this caller in line, so that being late shows nothing.
+    pub fn is_busy(&self, lane: Lane) -> bool {
+        let in_line_at = self.health.lock().in_line_at;
+        in_line_at.is_some_and(|at| at.elapsed() < WAIT_LIMIT) || self.is_in_line(lane)
     }
 
     /// Stops preferring `replica`, for a caller whose reply from it broke off or stalled.
@@ -275,11 +281,10 @@ impl Link {
 
     /// How much later than it was promised a frame may begin.
     fn margin(&self, lane: Lane) -> Duration {
-        let was_in_line = self.health.lock().in_line_at.is_some_and(|at| at.elapsed() < WAIT_LIMIT);
         // Pages and copies are served at low priority, and the trouble is likely to be the caller's
         // own link, which a second copy would have to share.
         let least = match lane {
-            Lane::Live if was_in_line || self.is_in_line(lane) => WAIT_LIMIT + SILENT_AFTER,
+            Lane::Live if self.is_busy(lane) => WAIT_LIMIT + SILENT_AFTER,
             Lane::Live => Duration::ZERO,
             _ => CALL_LIMIT - STATUS_PERIOD,
         };

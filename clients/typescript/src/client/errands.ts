@@ -33,7 +33,7 @@ export class Errands {
     // The home is kept waiting, and may be unable to carry what the authority lacks.
     if (decision.type === "Probe" || decision.type === "Vouch") this.help("Home", "Unavailable");
     if (decision.type === "Probe") void this.probe(decision.limit);
-    else if (decision.type === "Search") void this.search(decision.source, decision.limit);
+    else if (decision.type === "Search") void this.search(decision.source, decision.limit, decision.line_limit);
     else if (decision.type === "Check" && router.user.home) void this.check(router.user.home, decision.limit);
     else if (decision.type === "Vouch") void this.vouch();
     else if (decision.type === "Cancel") this.errand.abort();
@@ -116,7 +116,7 @@ export class Errands {
     return this.time(null, options, limitMs);
   }
 
-  private async search(index: number, limitMs: number): Promise<void> {
+  private async search(index: number, limitMs: number, lineLimitMs: number): Promise<void> {
     const { router } = this;
     const { directory, user } = router;
     const { signal } = this.renew();
@@ -130,7 +130,7 @@ export class Errands {
     // A request can run out of time before the first source does.
     if (link && this.sourceErrors.length === 0) this.sourceErrors = [new CallFailed(`${link.addresses}`, "no answer")];
     const { outcome, errors } = link
-      ? await runErrand((options) => directory.ask(link, options), limitMs, signal, link)
+      ? await runErrand((options) => directory.ask(link, options), limitMs, signal, link, lineLimitMs)
       : await Promise.resolve({ outcome: "Failed" as const, errors: [] });
     if (link && outcome === "Answered") router.corroboration.heard(link, performance.now() - began);
     if (link !== user.home && !(link?.server === router.authority?.server && router.isDirect)) link?.disconnect();

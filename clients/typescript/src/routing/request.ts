@@ -59,6 +59,11 @@ export class Request {
     return this.state === "Open" ? Infinity : this.began + this.limit + this.earned;
   }
 
+  /** When half of its time is gone. */
+  get halfTime(): number {
+    return this.began + Math.floor(Math.min(this.limit, HOLD_MAX) / 2);
+  }
+
   /** A request gets a few tries within its time limit, however long the outage. */
   get pauseMax(): number {
     return Math.min(PAUSE_MAX, Math.floor(this.limit / 2));

@@ -24,6 +24,11 @@ const LONG_REST: Span = [600_000, 660_000];
 /** Tails that end within `brief` make a streak. After `free` of them it is slowed, and after `most` the home is left. */
 export const STREAK = { brief: 1000, free: 3, most: 10_000 };
 
+/** After so many rounds of all sources that found no other authority. */
+function roundGap(rounds: number): Span {
+  return [500 << Math.min(rounds, 5), 1000 << Math.min(rounds, 5)];
+}
+
 /** A time away from the home. */
 export interface Detour {
   /** The home is not gone back to sooner, unless the authority cannot be reached without it. */
@@ -123,6 +128,9 @@ export class Route {
       request.isLost ||= this.probes.failed > 0;
       // It may have died with the former authority, so it is worth no more than a silent one.
       if (this.hasOutrunHome) this.probes.heldDue = Math.min(this.probes.heldDue, this.probes.silentDue);
+      // A home that only waits for the authority does not say so, and this one may never come back.
+      if (this.probes.failed > 0)
+        this.probes.heldDue = Math.min(this.probes.heldDue, step.after(roundGap(this.probes.failed)));
     }
     let rest = failure === "Behind" || failure === "CutOff" || failure === "Declined" ? REST : null;
     if (failure === "Lied") rest = LONG_REST;
@@ -145,6 +153,7 @@ export class Route {
       request.isLost = false;
     }
     this.hasOutrunHome ||= this.isLocated && this.probes.failed > 0;
+    this.probes.failed = Math.min(this.probes.failed, 1);
     // What the home itself has said is no reason to doubt it sooner.
     if (this.errand === "Search") this.probes = { failed: 0, silentDue: 0, heldDue: 0 };
     [this.isLocated, this.failures] = [isLocated, 0];
@@ -176,8 +185,8 @@ export class Route {
     search.source = isLast ? 0 : search.source + 1;
     if (!isLast) return;
     this.hasSearched = true;
-    const gap = 500 << Math.min(search.rounds++, 5);
-    search.due = this.isLocated ? step.after([gap, 2 * gap]) : step.afterBackoff(search.rounds);
+    const gap = roundGap(search.rounds++);
+    search.due = this.isLocated ? step.after(gap) : step.afterBackoff(search.rounds);
     for (const request of this.all) {
       request.isLost &&= request.way === "Direct";
       if (request.kind === "Direct" && !this.isLocated) request.kind = "Plain";
@@ -239,7 +248,11 @@ export class Route {
     if (!this.errand && isLost && step.hasCome(search.due)) {
       if (search.source === 0) [search.hasHope, this.wantsCheck] = [false, true];
       this.errand = "Search";
-      step.decide({ type: "Search", source: search.source, limit: errandLimit(search.rounds) });
+      // A link's first hint is the authority. A crowd that left its line would swamp the other hints too.
+      const isPatient = search.source === 0 && !this.isLocated;
+      const until = isPatient ? this.all.reduce((first, it) => Math.min(first, it.halfTime), Infinity) : 0;
+      const limit = errandLimit(search.rounds);
+      step.decide({ type: "Search", source: search.source, limit, line_limit: Math.max(limit, until - step.now) });
     } else if (isProbeDue && this.isLocated) {
       // Also one that is dropped has cost the authority a handshake. One for a silence does not count, since the
       // home can have it dropped at will.

@@ -28,13 +28,14 @@ export type Event =
 
 /**
  * `Send` drops the request's other calls, but one to the home goes on beside a direct one, and the first answer wins.
- * A probe and a search are a group's errands. It has one at a time, which `Cancel` drops.
+ * A probe and a search are a group's errands. It has one at a time, which `Cancel` drops. A source that has the user
+ * in line is waited for up to `line_limit`.
  */
 export type Decision =
   | { type: "Send"; request: number; way: Way }
   | { type: "Fail" | "Reopen"; request: number }
   | { type: "Probe" | "Check"; limit: number }
-  | { type: "Search"; source: number; limit: number }
+  | { type: "Search"; source: number; limit: number; line_limit: number }
   | { type: "Cancel" | "Vouch" }
   | { type: "Close"; way: Way };
 

@@ -133,8 +133,9 @@ pub(crate) enum Decision {
     Reopen { request: Id },
     /// Ask one replica of the authority for its signed time.
     Probe { limit: Ms },
-    /// Ask the source at this index for the chain, and close the connection.
-    Search { source: u32, limit: Ms },
+    /// Ask the source at this index for the chain, and close the connection. While it has the user in
+    /// line, wait for up to `line_limit` instead.
+    Search { source: u32, limit: Ms, line_limit: Ms },
     /// Drop the errand, and do not report it.
     Cancel,
     /// Ask for the signed time through one replica of the home, which sends its chain first.

@@ -70,6 +70,11 @@ impl Request {
         self.limit.filter(|_| !self.is_open()).map(|limit| self.began + limit + self.earned)
     }
 
+    /// When half of its time is gone.
+    pub fn half_time(&self) -> Ms {
+        self.began + self.limit.unwrap_or(HOLD_MAX).min(HOLD_MAX) / 2
+    }
+
     /// Whether it has a call on `way`, and relies on that.
     pub fn is_on(&self, way: Way) -> bool {
         self.way == way && !matches!(self.state, State::Due(_))

@@ -163,6 +163,10 @@ impl Route {
             if self.has_outrun_home {
                 self.probe_due.1 = self.probe_due.1.min(self.probe_due.0);
             }
+            // A home that only waits for the authority does not say so, and this one may never come back.
+            if self.probes > 0 {
+                self.probe_due.1 = self.probe_due.1.min(step.after(round_gap(self.probes)));
+            }
         }
         let mut rest = match failure {
             Failure::Behind | Failure::CutOff | Failure::Declined => Some(REST),
@@ -200,6 +204,7 @@ impl Route {
             }
         }
         self.has_outrun_home |= self.is_located && self.probes > 0;
+        self.probes = self.probes.min(1);
         if is_found {
             (self.probes, self.probe_due) = (0, (0, 0));
         }
@@ -347,7 +352,12 @@ impl Route {
                 (self.search.has_hope, self.wants_check) = (false, true);
             }
             self.errand = Some(Errand::Search);
-            step.decide(Decision::Search { source, limit: errand_limit(rounds) });
+            // A link's first hint is the authority. A crowd that left its line would swamp the other hints too.
+            let halves = self.requests.values().map(|request| request.half_time());
+            let until = halves.min().filter(|_| source == 0 && !self.is_located).unwrap_or(0);
+            let limit = errand_limit(rounds);
+            let line_limit = limit.max(until.saturating_sub(step.now));
+            step.decide(Decision::Search { source, limit, line_limit });
         } else if is_probe_due {
             (self.errand, self.is_connected) = (Some(Errand::Probe), true);
             // Also one that is dropped has cost the authority a handshake. One for a silence does

@@ -349,7 +349,7 @@ fn a_dead_servers_front_and_a_successor_that_serves_late(it: &mut Model) {
     (it.home, it.authority) = (Does::Fail(Failure::Unavailable), DEAD);
     it.write(1);
     it.run(20_000);
-    assert_eq!(times!(it, Decision::Probe { .. }).len(), 1);
+    assert!((3..=5).contains(&times!(it, Decision::Probe { .. }).len()));
     it.authority = Does::Wait;
     it.write(1);
     it.tell(1, Event::Moved { is_located: true });
@@ -357,6 +357,26 @@ fn a_dead_servers_front_and_a_successor_that_serves_late(it: &mut Model) {
     it.authority = Does::Answer;
     it.run(15_000);
     assert_eq!((it.sends(Way::Direct).len(), times!(it, Decision::Fail { .. }).len()), (1, 1));
+}
+
+fn a_dead_servers_front_and_an_authority_that_comes_back(it: &mut Model) {
+    (it.home, it.authority) = (Does::Fail(Failure::Unavailable), DEAD);
+    keep_writing(it, 200_000);
+    assert!(times!(it, Decision::Probe { .. }).len() <= 16);
+    it.authority = Does::Answer;
+    keep_writing(it, 40_000);
+    assert!(it.sends(Way::Direct)[0] < 238_000);
+}
+
+fn a_first_hint_that_may_have_a_line(it: &mut Model) {
+    (it.home, it.authority, it.is_located) = (DEAD, DEAD, false);
+    it.write(1);
+    it.run(1000);
+    for (at, decision) in &it.decisions {
+        let Decision::Search { source, limit, line_limit } = *decision else { continue };
+        assert_eq!(line_limit, if source == 0 { limit.max(10_000 - at) } else { limit });
+    }
+    assert!(times!(it, Decision::Search { .. }).len() >= 3);
 }
 
 fn a_home_that_is_cut_off(it: &mut Model) {
@@ -507,6 +527,8 @@ fn each_story_holds_for_any_chances_and_the_vectors_are_up_to_date() {
         a_home_that_holds_an_order,
         a_home_with_no_quorum,
         a_dead_servers_front_and_a_successor_that_serves_late,
+        a_dead_servers_front_and_an_authority_that_comes_back,
+        a_first_hint_that_may_have_a_line,
         a_home_that_is_cut_off,
         a_home_that_lies,
         nobody_takes_calls,

@@ -28,21 +28,3 @@ fn a_tail_that_is_opened_as_a_split_ends_is_soon_at_its_home() {
         assert!(soon == 0, "K526: the tail is still direct");
     });
 }
-
-#[test]
-#[should_panic(expected = "K1430: the write waited at a dead home's front")]
-fn a_dead_homes_front_is_left_once_the_authority_is_back() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        let home = scene.site("home").await;
-        let fronts = Fronts::new(&scene, &home, 1).await;
-        let member = fronts.resident(&scene).await;
-        scene.join(&member).await;
-        // A front's resident begins with no way to the authority, so the first probe fails.
-        home.crash_all();
-        assert!(member.group.snapshot().await.is_err());
-        scene.world.heal();
-        let sent = member.group.send_text(scene.stream, "back").await;
-        assert!(sent.is_ok(), "K1430: the write waited at a dead home's front");
-    });
-}

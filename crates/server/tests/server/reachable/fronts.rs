@@ -216,3 +216,20 @@ fn a_front_with_another_key_is_refused_and_one_with_no_replica_waits() {
         within(seconds(10), "it serves", || early.status().serving).await;
     });
 }
+
+#[test]
+fn a_dead_homes_front_is_left_once_the_authority_is_back() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.site("home").await;
+        let fronts = Fronts::new(&scene, &home, 1).await;
+        let member = fronts.resident(&scene).await;
+        scene.join(&member).await;
+        // A front's resident begins with no way to the authority, so the first probe fails.
+        home.crash_all();
+        assert!(member.group.snapshot().await.is_err());
+        scene.world.heal();
+        let sent = member.group.send_text(scene.stream, "back").await;
+        assert!(sent.is_ok(), "the write waited at a dead home's front");
+    });
+}
