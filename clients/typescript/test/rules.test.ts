@@ -6,6 +6,7 @@ import { test } from "node:test";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { passFor } from "../src/client/door.js";
 import { messagesBefore, ofOthers, unreadRange } from "../src/client/inbox/rules.js";
+import { crowdOf, markOf } from "../src/rules/crowd.js";
 import { authorHash, entryDigest, entryHash } from "../src/rules/entry.js";
 import { hash } from "../src/rules/hashes.js";
 import { SecretKey, signatureHolds } from "../src/rules/keys.js";
@@ -51,11 +52,18 @@ const CODECS: Json = {
 test("no file of vectors is left out", () => {
   const files = readdirSync(new URL("../../../vectors", import.meta.url)).filter((name) => name.endsWith(".json"));
   const covered =
-    "answers chains cursors encodings evidence hashes histories keys links maps markers outbox positions routes signatures sources starts trails trees unread upgrades vouches";
+    "answers chains crowds cursors encodings evidence hashes histories keys links maps markers outbox positions routes signatures sources starts trails trees unread upgrades vouches";
   assert.deepEqual(
     files.sort(),
     covered.split(" ").map((name) => `${name}.json`),
   );
+});
+
+test("crowds", () => {
+  const { marks } = vectors("crowds");
+  for (const { crowd, salt, mark } of marks) assert.equal(markOf(crowd, salt), mark);
+  const { group } = marks[2].crowd;
+  assert.deepEqual(crowdOf({ kind: "Chain", group, known: 0, last: null }), marks[2].crowd);
 });
 
 /** Runs a test on each file, and on those that earlier releases made. Since then a value may have gained fields. */

@@ -130,16 +130,14 @@ pub struct Queues {
     pub disk: Scheduler<GroupId>,
     /// The last that was signed.
     pub word: Mutex<Option<(GroupId, Overload, Instant)>>,
-    /// When a direct caller who had to wait was last answered, and how often a place then came free.
-    pub late: Mutex<Option<(Instant, Duration)>>,
 }
 
 impl Default for Queues {
     fn default() -> Self {
         let [opens, checks] = [OPENS, CHECKS].map(|room| Scheduler::new(usize::MAX, room));
         let disk = Scheduler::with_quota(DISK_READS, DISK_READS / 4);
-        let (concurrency, word, late) = Default::default();
-        Self { opens, concurrency, checks, disk, word, late }
+        let (concurrency, word) = Default::default();
+        Self { opens, concurrency, checks, disk, word }
     }
 }
 

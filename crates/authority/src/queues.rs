@@ -20,6 +20,9 @@ use crate::{Authority, Cut, LocalTenure};
 /// A longer wait for a turn is an overload. Homes keep the queue at about this length.
 const WAIT_MAX: Duration = Duration::from_millis(200);
 
+/// So much work waits here for direct callers. It lasts until a far one who is let in now has asked.
+const BACKLOG: Duration = Duration::from_millis(500);
+
 /// About what an entry takes in the log beside its content.
 const ENTRY_BYTES: usize = 200;
 
@@ -58,11 +61,10 @@ impl Authority {
         self.queues.word.lock().filter(is_fresh).map(|(_, word, _)| word)
     }
 
-    /// While direct callers wait for their turns, one more is let in for every two places that come free.
-    /// The others wait before the handshake, where they cost nothing.
-    pub fn handshake_gap(&self) -> Duration {
-        let late = self.queues.late.lock().filter(|(at, _)| at.elapsed() < WAIT_MAX);
-        late.map_or(Duration::ZERO, |(_, period)| 2 * period)
+    /// Whether one more direct caller, who has come to join `group` or else to return, would wait long.
+    pub fn has_backlog(&self, group: GroupId, is_joining: bool) -> bool {
+        let flow = unweighted(DIRECT, if is_joining { Source::Joiners } else { Source::Others });
+        self.queues.opens.wait_in(&group, &flow, COST as u32) > BACKLOG
     }
 }
 
@@ -116,13 +118,9 @@ impl LocalTenure {
         let (took, lag) = (turn.began.elapsed(), self.replica().signatures.lag());
         let open = Answered { is_join: *is_join, was_among_few: *is_among_few, took, lag };
         turn.place.own.note_stay(took);
-        turn.place.own.resize(|places, taken| {
-            if turn.has_waited && turn.is_direct {
-                let period = took.min(CALL_LIMIT) / (places / COST) as u32;
-                *queues.late.lock() = Some((Instant::now(), period));
-            }
-            queues.concurrency.lock().places(open, places, taken)
-        });
+        turn.place
+            .own
+            .resize(|places, taken| queues.concurrency.lock().places(open, places, taken));
         let cut = (turn.has_waited && !turn.is_direct).then(|| self.glance())??;
         let (TenureId { group, number }, last) = (self.id, &mut *queues.word.lock());
         last.take_if(|(of, word, _)| (*of, word.tenure, word.time) != (group, number, cut.time));

@@ -5,6 +5,7 @@
 //! a group whose jobs are stuck holds only its own.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 
@@ -29,6 +30,11 @@ impl<G: Ord + Clone, S: Ord + Clone> Scheduler<G, S> {
     /// So many `places` in all, and that room for each group.
     pub fn new(places: usize, room_each: Room) -> Self {
         Self { all: Turns::new(Room::of(places)), room_each, each: Mutex::default() }
+    }
+
+    /// About how long a new job of `source` would wait for the places of its `group`.
+    pub fn wait_in(&self, group: &G, source: &Flow<S>, cost: u32) -> Duration {
+        self.each.lock().0.get(group).map_or(Duration::ZERO, |own| own.wait_in(source, cost))
     }
 
     /// Waits for `cost` places. `source` is asked only if the job must wait within its group. `None`,

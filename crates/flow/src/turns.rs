@@ -59,10 +59,15 @@ impl<K: Ord + Clone> State<K> {
     /// A queue that is longer than its callers' patience would only serve those who have gone.
     fn may_wait(&mut self, flow: &Flow<K>, cost: u32) -> bool {
         let (in_class, in_flow) = self.queue.waiting(flow);
-        let rounds = (self.queue.ahead_of(flow) * cost as usize) as f64 / self.room.places as f64;
         in_class < self.room.waiting_max
             && in_flow < self.room.waiting_per_key_max
-            && self.stay.as_secs_f64() * rounds <= WAIT_LIMIT.as_secs_f64()
+            && self.wait_in(flow, cost) <= WAIT_LIMIT
+    }
+
+    /// By Little's law.
+    fn wait_in(&mut self, flow: &Flow<K>, cost: u32) -> Duration {
+        let ahead = self.queue.ahead_of(flow) * cost as usize;
+        self.stay.mul_f64(ahead as f64 / self.room.places.max(1) as f64)
     }
 
     /// A waiter that is going at this moment finds itself started, and releases its places.
@@ -86,6 +91,11 @@ impl<K: Ord + Clone> Turns<K> {
     /// How many wait in `flow`.
     pub fn waiting(&self, flow: &Flow<K>) -> usize {
         self.0.lock().queue.waiting(flow).1
+    }
+
+    /// About how long a new job in `flow` would wait, among jobs of that `cost`.
+    pub fn wait_in(&self, flow: &Flow<K>, cost: u32) -> Duration {
+        self.0.lock().wait_in(flow, cost)
     }
 
     /// Whether no turn or clone of it is left.

@@ -245,9 +245,10 @@ pub trait Handler: Send + Sync + 'static {
         false
     }
 
-    /// How far apart users' handshakes are to be, while those who are in already wait for their turns.
-    fn handshake_gap(&self) -> Duration {
-        Duration::ZERO
+    /// Whether enough of those who call for `group` themselves, to join it or else to return, already
+    /// wait for their turns. The others then wait before the handshake, where they cost nothing.
+    fn has_backlog(&self, _group: [u8; 32], _is_joining: bool) -> bool {
+        false
     }
 
     /// Whether `server` has standing here, which a key that anyone can make does not. Asked when

@@ -12,6 +12,7 @@ use guildhall_host::{
     Call, Expected, FailedCall, Lane, Net, NetError, OpenFiles, Reply, Route, ServerKey, Stage,
     Threads,
 };
+use guildhall_protocol::Crowd;
 use http::{HeaderValue, StatusCode};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -205,6 +206,9 @@ impl Links {
         let (began, mut retried) = (Instant::now(), false);
         let (response, open, link, was_queued, early) = loop {
             let link = self.link(&target)?;
+            if !is_server && lane == Lane::Live && link.stage().is_none() {
+                *link.crowd.lock() = Crowd::of(&body);
+            }
             let (mut open, was_queued) = match (is_pooled, is_server) {
                 (true, _) => link.least_busy(body.len()),
                 (false, true) => (link.first(), false),

@@ -8,7 +8,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use bytes::Bytes;
 use futures::future::{BoxFuture, select_all};
 use guildhall_flow::WAIT_LIMIT;
-use guildhall_host::{Lane, NetError, ServerKey, Stage};
+use guildhall_host::{Lane, NetError, Random, ServerKey, Stage, SystemRandom};
+use guildhall_protocol::Crowd;
 use h2::client::{Connection, SendRequest};
 use rustls::ClientConnection;
 use rustls::pki_types::ServerName;
@@ -91,11 +92,11 @@ type Place = Option<OwnedSemaphorePermit>;
 
 /// The path keeps the outcome, for the operator.
 pub(crate) async fn connect(
-    (target, path): (&Target, &Path),
+    (target, path, crowd): (&Target, &Path, Option<Crowd>),
     watchers: (Arc<Gauge>, &watch::Sender<Stage>),
     options: &NetOptions,
 ) -> Result<(Framing, SharedSession, Place), NetError> {
-    let opened = open((target, path), watchers, options).await;
+    let opened = open((target, path, crowd), watchers, options).await;
     let (is_news, address) = (path.note_outcome(opened.as_ref().err()), &*target.address);
     match &opened {
         // Any other address may be a stranger's, who could fill the log.
@@ -109,7 +110,7 @@ pub(crate) async fn connect(
 }
 
 async fn open(
-    (target, path): (&Target, &Path),
+    (target, path, crowd): (&Target, &Path, Option<Crowd>),
     (gauge, stage): (Arc<Gauge>, &watch::Sender<Stage>),
     options: &NetOptions,
 ) -> Result<(Framing, SharedSession, Place), NetError> {
@@ -139,7 +140,9 @@ async fn open(
     let prefix = if options.identity.is_some() { SERVER_PREFIX } else { "" };
     let replica = options.replicas.iter().position(|it| is_replica && **it == *name);
     let replica = replica.map(|number| format!("{REPLICA_PREFIX}{number}.")).unwrap_or_default();
-    let name = [&replica, prefix, lane_name(target.lane)].concat();
+    let salt = || <dyn Random>::bytes(&SystemRandom);
+    let mark = crowd.map(|crowd| format!("{}.", crowd.mark(salt()))).unwrap_or_default();
+    let name = [&replica, prefix, &mark, lane_name(target.lane)].concat();
     let name = ServerName::try_from(name).map_err(unreachable)?;
     let config = Identity::calling(options.identity.as_ref(), options.thin_framing);
     let tls = ClientConnection::new(config, name).map_err(unreachable)?;

@@ -145,12 +145,12 @@ fn run(
     opened: oneshot::Sender<Opened>,
 ) -> impl Future<Output = ()> + use<> {
     let (dialler, target, path) = (link.dialler.clone(), link.target.clone(), link.path.clone());
-    let link: Weak<Link> = Arc::downgrade(link);
+    let (crowd, link): (_, Weak<Link>) = (*link.crowd.lock(), Arc::downgrade(link));
     async move {
         let options = &dialler.options;
         let leave = || link.upgrade().inspect(|link| link.remove(&gauge));
         let (mut framing, session, _socket_place) = match Box::pin(connect(
-            (&target, &path),
+            (&target, &path, crowd),
             (gauge.clone(), &counts.stage),
             options,
         ))

@@ -2,18 +2,21 @@
 
 use std::collections::HashMap;
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
 use guildhall_host::{Handler, Incoming, Lane, OpenFiles, Response, Route, ServerKey};
+use guildhall_protocol::Crowd;
 use http::request::Parts;
 use http::{Method, StatusCode, header};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout_at};
 
+use crate::handshakes::Handshakes;
 use crate::path;
 use crate::seats::{InUse, Seat};
 use crate::stripes::{Dealers, Places};
@@ -45,7 +48,7 @@ pub struct Limits {
     pub anonymous_calls_max: u32,
     /// Open calls of one server key, on all its connections. Further ones get 503.
     pub key_calls_max: usize,
-    /// Handshakes that wait for their turn: of users, of servers, and on the log's lane, each.
+    /// Handshakes that wait for their turn: of each crowd, of other users, of servers, and on the log's lane.
     /// Further connections are closed before any cryptography.
     pub handshakes_waiting_max: usize,
     /// Bytes of requests that are still arriving, past each one's first 4 KiB. More get 503.
@@ -110,6 +113,7 @@ impl Default for Limits {
 pub(crate) struct Gate {
     pub(crate) limits: Limits,
     pub(crate) dealers: Dealers,
+    pub(crate) handshakes: Handshakes,
     own_key: Option<ServerKey>,
     pub(crate) handler: Arc<dyn Handler>,
     calls: Arc<Semaphore>,
@@ -129,6 +133,8 @@ pub(crate) struct Peer {
     calls: Arc<Semaphore>,
     /// Of this connection alone.
     pub(crate) account: Account,
+    /// Its hello had a mark, and its first request, which shows what that stood for, is still to come.
+    pub(crate) is_marked: Arc<AtomicBool>,
 }
 
 /// A response, and its place among the open calls.
@@ -149,14 +155,21 @@ impl Gate {
         let request_bytes = permits(limits.request_buffer_bytes_max);
         let greedy_calls = Arc::new(permits(limits.calls_max / 2));
         let (dealers, keys) = Default::default();
-        Self { limits, dealers, own_key, handler, calls, greedy_calls, keys, request_bytes }
-    }
-
-    /// A line for this listener.
-    pub(crate) fn handshakes(&self) -> crate::handshakes::Handshakes {
-        let handler = self.handler.clone();
-        let gap = move || handler.handshake_gap();
-        crate::handshakes::Handshakes::new(self.limits.handshakes_waiting_max, gap)
+        let asked = handler.clone();
+        let handshakes = Handshakes::new(limits.handshakes_waiting_max, move |crowd| {
+            crowd.group.is_some_and(|group| asked.has_backlog(group.0, crowd.is_joining))
+        });
+        Self {
+            limits,
+            dealers,
+            handshakes,
+            own_key,
+            handler,
+            calls,
+            greedy_calls,
+            keys,
+            request_bytes,
+        }
     }
 
     /// The peer at the other end of a new connection.
@@ -168,7 +181,10 @@ impl Gate {
         };
         // A front has counted the users whose requests it passes on.
         let origin = seat.origin().filter(|_| !self.is_replica(key));
-        let Some(proved) = key else { return Peer { key, lane, origin, seat, calls, account } };
+        let is_marked = Arc::default();
+        let Some(proved) = key else {
+            return Peer { key, lane, origin, seat, calls, account, is_marked };
+        };
         let (keys, tidy_at) = &mut *self.keys.lock();
         if keys.len() > *tidy_at {
             keys.retain(|_, calls| calls.strong_count() > 0);
@@ -176,7 +192,7 @@ impl Gate {
         }
         let calls = keys.get(&proved).and_then(Weak::upgrade).unwrap_or(calls);
         keys.insert(proved, Arc::downgrade(&calls));
-        Peer { key, lane, origin, seat, calls, account }
+        Peer { key, lane, origin, seat, calls, account, is_marked }
     }
 
     pub(crate) fn places(&self, peer: &Peer) -> Result<Places, StatusCode> {
@@ -218,6 +234,9 @@ impl Gate {
             (self.places(peer)?, self.limits.request_timeout)
         };
         let body = self.read(route, (trusted, time_limit), body).await?;
+        if peer.is_marked.swap(false, Relaxed) {
+            Crowd::of(&body).inspect(|crowd| self.handshakes.note(*crowd));
+        }
         let probe = peer.account.socket().filter(|_| caller.is_none()).and_then(|it| it.probe());
         let request = Incoming { origin: peer.origin.clone(), probe, caller, route, body };
         let is_read = peer.lane == Lane::History || self.handler.is_read(&request);

@@ -3,21 +3,34 @@
 //! That step runs only after the tasks that were ready before it. So while requests fill the cores,
 //! new callers wait here, where they cost a socket and no work, and come in as fast as others are
 //! served. Each is told that it waits, so that it dials nobody else.
+//!
+//! Logs, servers, crowds and all other users take equal turns. A user is in a crowd by the
+//! [mark](Mark) in their hello, which is tried against what the latest callers turned out to want.
 
+use std::collections::VecDeque;
 use std::future::pending;
 use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use guildhall_flow::{Flow, Room, TIMEOUT_MIN, Turn, Turns, WAIT_LIMIT};
-
+use guildhall_flow::{Flow, Room, TIMEOUT_MIN, Turns, WAIT_LIMIT};
+use guildhall_protocol::{Crowd, Mark};
 use parking_lot::Mutex;
 use rustls::server::{Accepted, Acceptor};
-
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
-use tokio::task::yield_now;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::sleep;
 use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
+
+/// Handshakes for each live thread, in one round of its tasks.
+const PLACES_PER_THREAD: usize = 16;
+/// So many crowds have lines of their own.
+const CROWDS_MAX: usize = 8;
+/// How often the first of a crowd ask whether the handler has room for them.
+const BACKLOG_PERIOD: Duration = Duration::from_millis(10);
+/// A line of more callers than this is long.
+pub(crate) const LONG: usize = 128;
+const VERY_LONG: usize = 1024;
 
 /// How every answer to a hello begins: a record of the handshake, of under 256 bytes. One of these
 /// bytes by itself says "wait", needs no cryptography, and is good TLS to a caller who knows nothing of that.
@@ -32,7 +45,7 @@ pub(crate) fn promise_after(bytes: usize) -> Duration {
 /// What a caller claims to be, by the server name that it sends. Nothing is proved yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Claim {
-    User,
+    User(Option<Mark>),
     Server,
     /// A server, on the lane of consensus.
     Log,
@@ -67,7 +80,7 @@ impl Drop for Told<'_> {
     fn drop(&mut self) {
         if self.1 < ANSWER_PREFIX.len() {
             metrics::counter!("guildhall_handshakes_shed_total").increment(1);
-            let _ = self.0.try_write(&ANSWER_PREFIX[self.1..]);
+            crate::tcp::send_last(self.0, &ANSWER_PREFIX[self.1..]);
         }
     }
 }
@@ -78,88 +91,135 @@ pub(crate) fn turn_away(socket: &TcpStream) -> io::Error {
     io::Error::other("too many callers")
 }
 
-/// One listener's line, with a share for each [`Claim`].
+/// Leave to do a handshake's cryptography, until it is dropped.
+pub(crate) type Turn = guildhall_flow::Turn<Option<Crowd>>;
+
+/// A crowd, and the places at the head of its line.
+type CrowdsLine = (Crowd, Turns<()>);
+
+/// Where a caller waits.
+pub(crate) struct Line {
+    flow: Flow<Option<Crowd>>,
+    crowd: Option<CrowdsLine>,
+}
+
+/// One listener's lines.
 pub(crate) struct Handshakes {
-    turns: Turns<()>,
-    /// Users wait here first, where they keep no place from a server.
-    users: Turns<()>,
-    /// So many of them keep the threads busy from one tick of the lobby to the next.
-    long: usize,
-    /// When the next user may go on.
-    user_due: Mutex<Instant>,
-    /// See [`guildhall_host::Handler::handshake_gap`].
-    gap: Box<dyn Fn() -> Duration + Send + Sync>,
+    room: Room,
+    turns: Turns<Option<Crowd>>,
+    /// The one that was last heard of comes first.
+    crowds: Mutex<VecDeque<CrowdsLine>>,
+    /// In all lines.
+    waiting: AtomicUsize,
+    /// See [`guildhall_host::Handler::has_backlog`].
+    has_backlog: Box<dyn Fn(Crowd) -> bool + Send + Sync>,
+}
+
+struct Counted<'a>(&'a AtomicUsize);
+
+impl Drop for Counted<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
 }
 
 impl Handshakes {
-    /// Sized for the current runtime. `waiting_max` callers of each kind may wait.
-    pub fn new(waiting_max: usize, gap: impl Fn() -> Duration + Send + Sync + 'static) -> Self {
+    /// Sized for the current runtime. `waiting_max` callers may wait in each line.
+    pub fn new(
+        waiting_max: usize,
+        has_backlog: impl Fn(Crowd) -> bool + Send + Sync + 'static,
+    ) -> Self {
         metrics::counter!("guildhall_handshakes_shed_total").increment(0);
-        let places = Handle::current().metrics().num_workers();
+        let places = Handle::current().metrics().num_workers() * PLACES_PER_THREAD;
         let room = Room { places, waiting_max, waiting_per_key_max: waiting_max };
-        // Those who have a place there are waiting too.
-        let users = Turns::new(Room { waiting_max: waiting_max.saturating_sub(places), ..room });
-        let user_due = Mutex::new(Instant::now());
-        Self { turns: Turns::new(room), users, long: 32 * places, user_due, gap: Box::new(gap) }
+        let (crowds, waiting) = Default::default();
+        Self { room, turns: Turns::new(room), crowds, waiting, has_backlog: Box::new(has_backlog) }
     }
 
-    /// How many more users it takes before the line is long.
-    pub fn room_for_users(&self) -> usize {
-        self.long.saturating_sub(self.users.waiting(&Flow::of(())))
+    /// A user who has come in has turned out to be of `crowd`.
+    pub fn note(&self, crowd: Crowd) {
+        let crowds = &mut *self.crowds.lock();
+        let known = crowds.iter().position(|(it, _)| *it == crowd).and_then(|it| crowds.remove(it));
+        crowds.push_front(known.unwrap_or_else(|| (crowd, Turns::new(self.room))));
+        if crowds.len() > CROWDS_MAX {
+            crowds.iter().rposition(|(_, line)| line.is_unused()).map(|it| crowds.remove(it));
+        }
+    }
+
+    pub fn line_of(&self, claim: Claim) -> Line {
+        let find = |mark| self.crowds.lock().iter().find(|(it, _)| it.has(mark)).cloned();
+        let (class, crowd) = match claim {
+            Claim::Log => (0, None),
+            Claim::Server => (1, None),
+            Claim::User(mark) => mark.and_then(find).map_or((2, None), |it| (3, Some(it))),
+        };
+        Line { flow: Flow { class: (class, 1), ..Flow::of(crowd.as_ref().map(|it| it.0)) }, crowd }
+    }
+
+    fn waiting_in(&self, line: &Line) -> usize {
+        let behind = line.crowd.as_ref().map_or(0, |(_, it)| it.waiting(&Flow::of(())));
+        behind + self.turns.waiting(&line.flow)
+    }
+
+    pub fn is_long(&self, line: &Line) -> bool {
+        self.waiting_in(line) > LONG
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.waiting.load(Relaxed) > LONG
     }
 
     /// Returns in the caller's turn. Fails if it hangs up first, or too many are waiting.
-    pub async fn wait(&self, claim: Claim, socket: &TcpStream) -> io::Result<()> {
+    pub async fn wait(&self, line: &Line, socket: &TcpStream) -> io::Result<Turn> {
         let hung_up = async {
             if let Ok(1..) = socket.peek(&mut [0]).await {
                 pending().await
             }
         };
-        let turn = async {
-            let _first = if claim == Claim::User { Some(self.turn_of_user().await?) } else { None };
-            self.turns.take_in(|| Flow { class: (claim as u8, 1), ..Flow::of(()) }, 1).await
-        };
-        let _turn = tokio::select! {
+        self.waiting.fetch_add(1, Relaxed);
+        let _counted = Counted(&self.waiting);
+        tokio::select! {
             biased;
-            () = hung_up => return Err(io::ErrorKind::ConnectionAborted.into()),
-            turn = turn => turn.ok_or_else(|| turn_away(socket))?,
-        };
-        yield_now().await;
-        Ok(())
-    }
-
-    /// Users come in no faster than the handler gets to those who are in.
-    async fn turn_of_user(&self) -> Option<Turn<()>> {
-        let (turn, gap) = (self.users.take(()).await?, (self.gap)());
-        if !gap.is_zero() {
-            let due = {
-                let mut due = self.user_due.lock();
-                *due = (*due + gap).max(Instant::now());
-                *due
-            };
-            sleep_until(due).await;
+            () = hung_up => Err(io::ErrorKind::ConnectionAborted.into()),
+            turn = self.turn(line) => turn.ok_or_else(|| turn_away(socket)),
         }
-        Some(turn)
     }
 
-    /// The same, and tells the caller meanwhile. Returns how much of [`ANSWER_PREFIX`] that took.
-    pub async fn wait_aloud(&self, claim: Claim, socket: &TcpStream) -> io::Result<usize> {
+    /// A crowd comes in no faster than the handler gets to those of it who are in.
+    async fn turn(&self, Line { flow, crowd }: &Line) -> Option<Turn> {
+        let mut _at_the_head = None;
+        if let Some((crowd, line)) = crowd {
+            _at_the_head = Some(line.take(()).await?);
+            while (self.has_backlog)(*crowd) {
+                Box::pin(sleep(BACKLOG_PERIOD)).await;
+            }
+        }
+        self.turns.take_in(|| *flow, 1).await
+    }
+
+    /// As [`Self::wait`], and tells the caller meanwhile. Also returns how much of [`ANSWER_PREFIX`] that took.
+    pub async fn wait_aloud(&self, line: &Line, socket: &TcpStream) -> io::Result<(Turn, usize)> {
         let mut told = Told(socket, 0);
         let tell = async {
-            sleep(TIMEOUT_MIN / 4).await;
-            while let Some(next) = ANSWER_PREFIX.get(told.1..=told.1) {
-                told.1 += socket.try_write(next)?;
+            // Each packet costs a third of what a caller who waits does, so a long wait is promised at once.
+            let mut count = if self.waiting_in(line) > VERY_LONG { 3 } else { 1 };
+            if !self.is_long(line) {
+                sleep(TIMEOUT_MIN / 4).await;
+            }
+            while let Some(next) = ANSWER_PREFIX.get(told.1..told.1 + count) {
+                socket.writable().await?;
+                (told.1, count) = (told.1 + socket.try_write(next)?, 1);
                 sleep(promise_after(told.1)).await;
             }
             Err(io::ErrorKind::TimedOut.into())
         };
         let outcome = tokio::select! {
             biased;
-            outcome = self.wait(claim, socket) => outcome,
+            outcome = self.wait(line, socket) => outcome,
             failure = tell => failure,
         };
         let told = std::mem::replace(&mut told.1, ANSWER_PREFIX.len());
-        outcome.map(|()| told)
+        outcome.map(|turn| (turn, told))
     }
 }
 
@@ -173,37 +233,40 @@ mod tests {
 
     #[tokio::test]
     async fn users_are_told_to_wait_or_turned_away_and_hold_up_no_server() {
-        let (listener, line) =
-            (listen(([127, 0, 0, 1], 0).into()).unwrap(), Handshakes::new(3, || Duration::ZERO));
+        let (listener, lines) =
+            (listen(([127, 0, 0, 1], 0).into()).unwrap(), Handshakes::new(3, |_| false));
         let pair = async || {
             let caller = connect_tcp(listener.local_addr().unwrap()).await.unwrap();
             let socket = listener.accept().await.unwrap().0;
             socket.writable().await.unwrap();
             (caller, socket)
         };
-        let (line, busy) = (&line, line.turns.take(()).await);
+        let (lines, mut busy, user) = (&lines, Vec::new(), Claim::User(None));
+        while let Some(turn) = lines.turns.take(None).now_or_never() {
+            busy.push(turn);
+        }
         let enter = async |claim| {
-            let (caller, socket) = pair().await;
-            let mut wait = Box::pin(async move { line.wait_aloud(claim, &socket).await });
+            let ((caller, socket), line) = (pair().await, lines.line_of(claim));
+            let mut wait = Box::pin(async move { lines.wait_aloud(&line, &socket).await });
             assert!((&mut wait).now_or_never().is_none());
             (caller, wait)
         };
-        let (mut first, mut second) = (enter(Claim::User).await, enter(Claim::User).await);
-        let (gone, mut extra) = (enter(Claim::User).await, pair().await);
+        let (mut first, mut second) = (enter(user).await, enter(user).await);
+        let (gone, mut extra) = (enter(user).await, pair().await);
         let mut heard = Vec::new();
-        line.wait_aloud(Claim::User, &{ extra.1 }).await.unwrap_err();
+        assert!(lines.wait_aloud(&lines.line_of(user), &{ extra.1 }).await.is_err());
         extra.0.read_to_end(&mut heard).await.unwrap();
         assert_eq!(heard, ANSWER_PREFIX);
         drop(gone.0);
-        assert_eq!(gone.1.await.unwrap_err().kind(), io::ErrorKind::ConnectionAborted);
+        assert_eq!(gone.1.await.err().unwrap().kind(), io::ErrorKind::ConnectionAborted);
         tokio::select! {
             _ = &mut first.1 => panic!("it was let in"),
             byte = first.0.read_u8() => assert_eq!(byte.unwrap(), ANSWER_PREFIX[0]),
         }
 
         let server = enter(Claim::Server).await;
-        drop(busy);
-        assert_eq!(first.1.await.unwrap(), 1);
+        busy.pop();
+        assert_eq!(first.1.await.unwrap().1, 1);
         server.1.await.unwrap();
         (&mut second.1).await.unwrap();
     }

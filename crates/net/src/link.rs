@@ -9,6 +9,7 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use guildhall_host::{Lane, Stage};
+use guildhall_protocol::Crowd;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
@@ -55,6 +56,8 @@ pub(crate) struct Link {
     pub dialler: Arc<Dialler>,
     pub target: Target,
     pub path: Path,
+    /// That of the user's call for which a connection was last opened.
+    pub crowd: Mutex<Option<Crowd>>,
     /// By [`Kind`].
     sets: Mutex<[Set; 2]>,
     warmed: watch::Sender<()>,
@@ -64,8 +67,8 @@ pub(crate) struct Link {
 
 impl Link {
     pub fn new(dialler: Arc<Dialler>, target: Target, path: Path) -> Arc<Self> {
-        let (sets, warmed, queue) = Default::default();
-        Arc::new(Self { dialler, target, path, sets, warmed, queue })
+        let (crowd, sets, warmed, queue) = Default::default();
+        Arc::new(Self { dialler, target, path, crowd, sets, warmed, queue })
     }
 
     /// A place on the first connection.

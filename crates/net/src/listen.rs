@@ -5,14 +5,14 @@ use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
+use futures::FutureExt;
 use guildhall_host::OpenFiles;
 use rustix::io::Errno;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 
-use crate::lobby::{Arrival, Lobby};
-use crate::seats::Seat;
+use crate::seats::{Connections, Lease, Seat};
 
 /// The kernel lowers this to its own limit.
 const BACKLOG: u32 = 65_535;
@@ -20,6 +20,8 @@ const BACKLOG: u32 = 65_535;
 const DESCRIPTORS_RESERVED: usize = 1 << 16;
 /// Other tasks run after so many, or a large enough crowd would take all the time just to be told to wait.
 const ACCEPTS_PER_THREAD: usize = 64;
+/// While a crowd waits, callers are taken in batches so far apart. Each would otherwise wake a thread.
+const TICK: Duration = Duration::from_millis(3);
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 
 /// A port that refuses connections until it [listens](Self::listen). So callers go elsewhere at once,
@@ -93,26 +95,28 @@ pub(crate) async fn accept_all<
     F: Future<Output = ()> + Send + 'static,
     G: Future<Output = bool>,
 >(
-    mut lobby: Lobby,
+    (listener, seats): (TcpListener, &Connections),
+    is_crowded: impl Fn() -> bool,
     fits: impl Fn(Seat) -> G,
-    run: impl Fn(TcpStream, Seat, usize) -> F,
+    run: impl Fn(TcpStream, Seat, Lease) -> F,
 ) -> Infallible {
+    // Accepted sockets inherit this, which saves each a system call.
+    if let Err(error) = rustix::net::sockopt::set_tcp_nodelay(&listener, true) {
+        tracing::warn!(%error, "cannot turn off delayed sending");
+    }
     let mut connections = JoinSet::new();
     let mut failing = false;
     let (mut count, round) =
         (0_usize, tokio::runtime::Handle::current().metrics().num_workers() * ACCEPTS_PER_THREAD);
     loop {
-        let accepted = tokio::select! {
-            biased;
-            Some(_) = connections.join_next() => continue,
-            accepted = lobby.next() => accepted,
-        };
+        let accepted = accept(&listener, is_crowded()).await;
+        while connections.try_join_next().is_some() {}
         match accepted {
-            Ok(Arrival { socket, seat: (seat, lease), told }) => {
+            Ok((socket, from)) => {
                 failing = false;
-
-                if told > 0 || fits(seat.clone()).await {
-                    connections.spawn(lease.run(run(socket, seat, told)));
+                let (seat, lease) = seats.enter(from.ip());
+                if fits(seat.clone()).await {
+                    connections.spawn(run(socket, seat, lease));
                 }
                 count += 1;
                 if count.is_multiple_of(round) {
@@ -128,6 +132,16 @@ pub(crate) async fn accept_all<
             }
         }
     }
+}
+
+async fn accept(listener: &TcpListener, is_crowded: bool) -> io::Result<(TcpStream, SocketAddr)> {
+    if is_crowded {
+        if let Some(accepted) = tokio::task::unconstrained(listener.accept()).now_or_never() {
+            return accepted;
+        }
+        tokio::time::sleep(TICK).await;
+    }
+    listener.accept().await
 }
 
 #[cfg(test)]

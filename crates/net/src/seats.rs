@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 
+use crate::handshakes::LONG;
 use crate::pieces::CONNECTIONS_MAX;
 use crate::tcp::{self, Descriptor};
 use crate::unsent::{Account, Unsent};
@@ -25,9 +26,6 @@ use crate::unsent::{Account, Unsent};
 /// Three replicas, each with full pools on three lanes. A known server's further connections count
 /// as a stranger's.
 const KEPT_PER_SERVER_MAX: usize = 3 * 3 * 2 * CONNECTIONS_MAX;
-
-/// More callers in line than this are a crowd.
-const CROWD: usize = 128;
 
 /// A listener says at most this often that it refuses connections.
 const WARN_PAUSE: Duration = Duration::from_secs(60);
@@ -258,33 +256,27 @@ impl Seat {
         });
     }
 
-    /// Whether a user may stay. Past `limit` one replaces the longest idle user, unless a crowd is in
-    /// line. So a crowd undoes no handshake, displaces no server, and costs nobody their turn.
-    pub async fn fit_user(&self, limit: usize, refusals: &Refusals) -> bool {
+    /// Whether a user may stay. Past `limit` one replaces the longest idle user. But if a crowd waits, one
+    /// who `is_behind_it` is refused, and any other replaces its last. So a crowd undoes no handshake,
+    /// displaces no server, and keeps nobody else out.
+    pub async fn fit_user(&self, limit: usize, is_behind_it: bool, refusals: &Refusals) -> bool {
         if !self.fit_address(refusals) {
             return false;
         }
-        let idlest = {
+        let replaced = {
             let table = self.table();
             if table.seats.len() <= limit {
                 return true;
             }
-            let is_crowd = table.in_line.len() > CROWD;
-            table.idle_users.values().next().copied().filter(|_| !is_crowd)
+            match table.in_line.len() > LONG {
+                true => table.in_line.values().next_back().copied().filter(|_| !is_behind_it),
+                false => table.idle_users.values().next().copied(),
+            }
         };
         refusals.note(limit);
-        let Some(seat) = idlest else { return false };
+        let Some(seat) = replaced else { return false };
         self.evict(seat).await;
         true
-    }
-
-    /// Whether a user may wait in the lobby. They displace nobody.
-    pub fn keep_waiting(&self, limit: usize, refusals: &Refusals) -> bool {
-        if self.table().seats.len() > limit {
-            refusals.note(limit);
-            return false;
-        }
-        self.fit_address(refusals)
     }
 
     /// Closes others until at most `limit` are open. Returns whether that could be done.
@@ -329,10 +321,15 @@ impl Seat {
 impl Lease {
     /// Runs a connection until it ends or its seat is taken.
     pub async fn run(mut self, connection: impl Future<Output = ()>) {
+        self.run_part(connection).await;
+    }
+
+    /// The same for a part of its life. `None` if the seat was taken.
+    pub async fn run_part<T>(&mut self, part: impl Future<Output = T>) -> Option<T> {
         tokio::select! {
             biased;
-            () = connection => {}
-            _ = self.1.changed() => {}
+            outcome = part => Some(outcome),
+            _ = self.1.changed() => None,
         }
     }
 }
@@ -381,8 +378,11 @@ impl Refusals {
 }
 
 #[tokio::test]
-async fn at_the_limit_a_user_replaces_the_longest_idle_unless_a_crowd_is_in_line() {
-    for (in_line, replaced) in [(CROWD, vec![0]), (CROWD + 1, vec![])] {
+async fn at_the_limit_a_user_replaces_the_longest_idle_or_the_last_of_a_crowd_that_they_are_not_in()
+{
+    let cases =
+        [(LONG, true, vec![0]), (LONG + 1, true, vec![]), (LONG + 1, false, vec![LONG + 1])];
+    for (in_line, is_behind, replaced) in cases {
         let (connections, from) = (Connections::default(), IpAddr::from([127, 0, 0, 1]));
         let enter = |standing| {
             let (seat, lease) = connections.enter(from);
@@ -392,7 +392,8 @@ async fn at_the_limit_a_user_replaces_the_longest_idle_unless_a_crowd_is_in_line
         let standings = [vec![Standing::User { calls: 0 }], vec![Standing::InLine; in_line]];
         let open = Vec::from_iter(standings.concat().into_iter().map(enter));
         let (newcomer, _lease) = connections.enter(from);
-        assert_eq!(newcomer.fit_user(open.len(), &Refusals::new("test")).await, in_line <= CROWD);
+        let stays = newcomer.fit_user(open.len(), is_behind, &Refusals::new("test")).await;
+        assert_eq!(stays, !replaced.is_empty());
         assert_eq!(Vec::from_iter((0..open.len()).filter(|it| open[*it].is_finished())), replaced);
     }
 }

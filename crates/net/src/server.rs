@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
@@ -9,19 +10,22 @@ use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use guildhall_host::{Handler, Lane, ServerKey, Task, Threads};
+use guildhall_protocol::Mark;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio::task::{JoinSet, yield_now};
 use tokio::time::timeout;
 
 use crate::answer::answer;
 use crate::drive::{self, Endpoint, drive};
 use crate::gate::{Gate, Limits, Peer};
 use crate::gauge::Gauge;
-use crate::handshakes::{ANSWER_PREFIX, Claim, Handshakes, hello, hello_again, turn_away};
+use crate::handshakes::{ANSWER_PREFIX, Claim, Turn, hello, hello_again, turn_away};
 use crate::listen::accept_all;
-use crate::lobby::{Lobby, Terms};
+use crate::lobby::Lobby;
 use crate::mux::{self, Driver};
 use crate::path::Path;
-use crate::seats::{Connections, Refusals, Seat, Standing};
+use crate::seats::{Connections, Lease, Refusals, Seat, Standing};
 use crate::session::{Backlog, Session, SharedSession};
 use crate::tcp::Descriptor;
 use crate::unsent::{Charge, STREAM_BYTES};
@@ -33,6 +37,10 @@ const SERVER_IDLE_FACTOR: u32 = 10;
 
 /// A frame's head and one byte, which is enough to have a stream made and refused.
 const CALL_BYTES_MIN: usize = 10;
+
+/// HTTP/2 keeps its tables at their largest. A user's connection that has had more calls at once would
+/// keep more than is reckoned for it, so it is closed once it has none.
+const KEPT_CALLS_MAX: usize = 16;
 
 /// How [`serve`] works.
 #[derive(Clone)]
@@ -66,20 +74,14 @@ impl ServeOptions {
     }
 }
 
-/// What becomes of a caller who is not turned away.
-enum Turn {
-    Own(Hello),
-    /// The rest of the life of a connection that a front passes on.
-    Passed(BoxFuture<'static, ()>),
-}
-
+/// A caller who leaves the lobby for the live threads.
 struct Hello {
-    socket: TcpStream,
+    socket: std::net::TcpStream,
     read: Vec<u8>,
     claim: Claim,
     lane: Lane,
-    /// How much of [`ANSWER_PREFIX`] has been sent.
-    told: usize,
+    /// With how much of [`ANSWER_PREFIX`] has been sent. One who is passed on needs none.
+    turn: Option<(Turn, usize)>,
 }
 
 struct Server {
@@ -89,7 +91,6 @@ struct Server {
     threads: Arc<dyn Threads>,
     gate: Arc<Gate>,
     refusals: Refusals,
-    handshakes: Arc<Handshakes>,
 }
 
 /// Answers calls until the future is dropped, which closes every connection. It never returns.
@@ -103,57 +104,63 @@ pub async fn serve(
     handler: Arc<dyn Handler>,
 ) {
     let gate = Arc::new(Gate::new(options.limits, Some(identity.key()), handler));
+    let ServeOptions { threads, limits, connections: seats, replica, pass_servers_to } = options;
     let refusals = Refusals::new("public");
-    let handshakes = Arc::new(gate.handshakes());
-    let terms = Terms {
-        line: handshakes.clone(),
-        refusals: Refusals::new("public"),
-        seats_max: options.limits.for_users(),
-        waiting_max: options.limits.handshakes_waiting_max,
-    };
-    let lobby = Lobby::new(listener, options.connections.clone(), Some(terms));
-    let (replica, threads) = (options.replica, options.threads);
-    let server = Arc::new(Server {
-        identity,
-        replica,
-        pass_servers_to: options.pass_servers_to,
-        threads,
-        gate,
-        refusals,
-        handshakes,
-    });
-    let run = |socket, seat, told| {
-        let server = server.clone();
-        async move {
-            let accepted = async {
-                match Box::pin(server.line_up(socket, &seat, told)).await? {
-                    Turn::Own(hello) => Box::pin(server.accept(hello, seat)).await,
-                    Turn::Passed(connection) => Ok(connection),
-                }
-            };
-            match accepted.await {
-                Ok(connection) => connection.await,
-                Err(error) => tracing::debug!(%error, "a handshake failed"),
-            }
-        }
-    };
-    let fits = async |seat| server.make_room(&seat, 0).await;
-    tokio::select! {
-        biased;
-        never = options.connections.shed(options.limits.unsent_bytes_max, &server.refusals) => match never {},
-        never = accept_all(lobby, fits, run) => match never {},
-    }
+    let server = Arc::new(Server { identity, replica, pass_servers_to, threads, gate, refusals });
+    let listener = listener.into_std().expect("the runtime has the listener");
+    let _lobby = Lobby::start(server.clone().let_in(listener, seats.clone(), Handle::current()));
+    match seats.shed(limits.unsent_bytes_max, &server.refusals).await {}
 }
 
 impl Server {
+    /// Runs in the lobby, and starts a task on the `live` threads for each caller whose turn has come.
+    async fn let_in(
+        self: Arc<Self>,
+        listener: std::net::TcpListener,
+        seats: Connections,
+        live: Handle,
+    ) {
+        let listener =
+            TcpListener::from_std(listener).expect("the system has room to watch a socket");
+        let open = Arc::new(parking_lot::Mutex::new(JoinSet::new()));
+        let run = |socket, seat: Seat, mut lease: Lease| {
+            let (server, open, live) = (self.clone(), open.clone(), live.clone());
+            async move {
+                match lease.run_part(Box::pin(server.line_up(socket, &seat))).await {
+                    Some(Ok(hello)) => {
+                        let open = &mut *open.lock();
+                        while open.try_join_next().is_some() {}
+                        open.spawn_on(lease.run(server.take(hello, seat)), &live);
+                    }
+                    Some(Err(error)) => tracing::debug!(%error, "a handshake failed"),
+                    None => {}
+                }
+            }
+        };
+        let fits = |seat| {
+            let server = &self;
+            async move { server.make_room(&seat, 0).await }
+        };
+        let is_crowded = || self.gate.handshakes.is_crowded();
+        match accept_all((listener, &seats), is_crowded, fits, run).await {}
+    }
+
+    /// A connection's life, from the lobby on.
+    async fn take(self: Arc<Self>, hello: Hello, seat: Seat) {
+        match Box::pin(self.accept(hello, seat)).await {
+            Ok(connection) => connection.await,
+            Err(error) => tracing::debug!(%error, "a handshake failed"),
+        }
+    }
+
     /// Whether `seat` can be had with `kept` places left free.
     async fn make_room(&self, seat: &Seat, kept: usize) -> bool {
         let limit = self.gate.limits.connections_max;
         seat.fit(limit.saturating_sub(kept), &*self.gate.handler, &self.refusals).await
     }
 
-    /// All that comes before any cryptography. A user who has been `told` to wait comes from the lobby.
-    async fn line_up(&self, socket: TcpStream, seat: &Seat, told: usize) -> io::Result<Turn> {
+    /// All that comes before any cryptography.
+    async fn line_up(&self, socket: TcpStream, seat: &Seat) -> io::Result<Hello> {
         let (limit, mut read) = (self.gate.limits.handshake_timeout, Vec::new());
         let ((called, claim, lane), socket) = {
             let (hello, socket) = Box::pin(timeout(limit, hello(socket, &mut read))).await??;
@@ -162,37 +169,44 @@ impl Server {
         if called.zip(self.replica).is_some_and(|(called, own)| called != own) {
             return Err(io::Error::other("the caller wants another replica"));
         }
-        if let Some(connect) = self.pass_servers_to.as_ref().filter(|_| claim != Claim::User) {
+        let (lines, is_user) = (&self.gate.handshakes, matches!(claim, Claim::User(_)));
+        if self.pass_servers_to.is_some() && !is_user {
             if !seat.fit_address(&self.refusals) {
                 return Err(turn_away(&socket));
             }
-            let (mut caller, mut replica) = (socket, timeout(limit, connect()).await??);
-            tokio::io::AsyncWriteExt::write_all(&mut replica, &read).await?;
-            seat.prove(Standing::User { calls: 1 });
-            return Ok(Turn::Passed(Box::pin(async move {
-                drop(tokio::io::copy_bidirectional(&mut caller, &mut replica).await);
-            })));
+            return Ok(Hello { socket: socket.into_std()?, read, claim, lane, turn: None });
         }
-        if claim == Claim::User && told == 0 {
-            if !seat.fit_user(self.gate.limits.for_users(), &self.refusals).await {
+        let line = lines.line_of(claim);
+        if is_user {
+            let limit = self.gate.limits.for_users();
+            if !Box::pin(seat.fit_user(limit, lines.is_long(&line), &self.refusals)).await {
                 return Err(turn_away(&socket));
             }
             seat.prove(Standing::InLine);
         }
-        let told = match told {
-            0 => self.handshakes.wait_aloud(claim, &socket).await?,
-            _ => self.handshakes.wait(claim, &socket).await.map(|()| told)?,
-        };
+        let turn = Some(lines.wait_aloud(&line, &socket).await?);
         seat.prove(Standing::Connecting);
-        Ok(Turn::Own(Hello { socket, read, claim, lane, told }))
+        Ok(Hello { socket: socket.into_std()?, read, claim, lane, turn })
     }
 
     /// Shakes hands, and returns the rest of the connection's life.
     async fn accept(&self, hello: Hello, seat: Seat) -> io::Result<BoxFuture<'static, ()>> {
-        let (Hello { mut socket, read, claim, lane, told }, gate) = (hello, self.gate.clone());
+        let (Hello { socket, read, claim, lane, turn }, gate) = (hello, self.gate.clone());
         let (limits, full) = (&gate.limits, || io::Error::other("too many connections"));
-        let (hello, limit) =
-            (hello_again(&read).ok_or(io::ErrorKind::InvalidData)?, limits.handshake_timeout);
+        let (mut socket, limit) = (TcpStream::from_std(socket)?, limits.handshake_timeout);
+        let Some((turn, told)) = turn else {
+            let connect = self.pass_servers_to.as_ref().ok_or(io::ErrorKind::Unsupported)?;
+            let mut replica = timeout(limit, connect()).await??;
+            tokio::io::AsyncWriteExt::write_all(&mut replica, &read).await?;
+            seat.prove(Standing::User { calls: 1 });
+            return Ok(Box::pin(async move {
+                drop(tokio::io::copy_bidirectional(&mut socket, &mut replica).await);
+            }));
+        };
+        // A task that comes from another thread may run ahead of those that were ready.
+        yield_now().await;
+        drop(turn);
+        let hello = hello_again(&read).ok_or(io::ErrorKind::InvalidData)?;
         let mut tls = match hello.into_connection(self.identity.serving()) {
             Ok(tls) => tls,
             Err((error, mut alert)) => {
@@ -204,7 +218,7 @@ impl Server {
         tls.write_tls(&mut &mut [0; ANSWER_PREFIX.len()][..told])?;
         let session = timeout(limit, Session::handshake(tls.into(), &mut socket, drop)).await??;
         let caller = session.peer_key();
-        if claim != Claim::User && caller.is_none() {
+        if !matches!(claim, Claim::User(_)) && caller.is_none() {
             return Err(io::Error::other("a caller who sent a server's name proved no key"));
         }
         if session.is_thin() && caller.is_some() {
@@ -223,6 +237,7 @@ impl Server {
             seat.hold_backlog(&socket)?;
         }
         let peer = gate.peer(caller, lane, seat);
+        peer.is_marked.store(matches!(claim, Claim::User(Some(_))), Relaxed);
         let is_log = claim == Claim::Log && gate.is_replica(caller);
         if lane != Lane::History && !is_log {
             return Ok(converse(gate, peer, session, socket));
@@ -247,7 +262,12 @@ fn read_name(name: &str) -> (Option<usize>, Claim, Lane) {
     let (claim, lane) = match name.strip_prefix(SERVER_PREFIX) {
         Some(lane) if lane == lane_name(Lane::Log) => (Claim::Log, lane),
         Some(lane) if lane.ends_with(".invalid") => (Claim::Server, lane),
-        _ => (Claim::User, name),
+        _ => {
+            match name.split_once('.').and_then(|(it, lane)| Some((Mark::from_label(it)?, lane))) {
+                Some((mark, lane)) => (Claim::User(Some(mark)), lane),
+                None => (Claim::User(None), name),
+            }
+        }
     };
     let named =
         [Lane::History, Lane::Copy, Lane::Log].into_iter().find(|it| lane_name(*it) == lane);
@@ -283,7 +303,14 @@ fn converse(
                 (settings(peer.key, &gate).handshake(link.clone()), gate.limits.handshake_timeout);
             let Ok(Ok(http)) = Box::pin(timeout(limit, start)).await else { return };
             let peer = (peer, link.gauge().clone());
-            Box::new(Answering { http, peer, gate, calls: FuturesUnordered::new(), backlog: None })
+            Box::new(Answering {
+                http,
+                peer,
+                gate,
+                calls: FuturesUnordered::new(),
+                was_busy: false,
+                backlog: None,
+            })
         };
         let pings = answering.http.ping_pong().map(Pings::Http);
         drive(&mut *answering, link, pings, patience).await;
@@ -330,6 +357,8 @@ struct Answering {
     /// A user's few calls run inside the connection's task, so their frames cross no threads.
     /// A server's many calls get a task each, and use every core.
     calls: FuturesUnordered<BoxFuture<'static, ()>>,
+    /// The user has had more than [`KEPT_CALLS_MAX`] at once.
+    was_busy: bool,
     /// For what waits behind a full socket and is no part of a response's body.
     backlog: Option<Charge>,
 }
@@ -338,6 +367,9 @@ impl Endpoint for Answering {
     fn poll_work(&mut self, context: &mut Context) -> Poll<()> {
         loop {
             while let Poll::Ready(Some(())) = self.calls.poll_next_unpin(context) {}
+            if self.calls.is_empty() && std::mem::take(&mut self.was_busy) {
+                self.http.graceful_shutdown();
+            }
             let mut started = false;
             while let Poll::Ready(next) = self.http.poll_accept(context) {
                 let Some(Ok((request, respond))) = next else { return Poll::Ready(()) };
@@ -346,6 +378,7 @@ impl Endpoint for Answering {
                     tokio::spawn(call);
                 } else {
                     self.calls.push(Box::pin(call));
+                    self.was_busy |= self.calls.len() > KEPT_CALLS_MAX;
                     started = true;
                 }
             }

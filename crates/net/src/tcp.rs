@@ -33,6 +33,14 @@ pub(crate) fn keep_alive(socket: &TcpStream) -> std::io::Result<()> {
     SockRef::from(socket).set_tcp_keepalive(&KEEPALIVE)
 }
 
+/// Sends `bytes`, if there is room, in one packet with the end of a `socket` that is about to be closed.
+pub(crate) fn send_last(socket: &TcpStream, bytes: &[u8]) {
+    #[cfg(target_os = "linux")]
+    let _ = SockRef::from(socket).send_with_flags(bytes, libc::MSG_MORE | libc::MSG_NOSIGNAL);
+    #[cfg(not(target_os = "linux"))]
+    let _ = socket.try_write(bytes);
+}
+
 #[cfg(target_os = "linux")]
 pub(crate) use linux::*;
 
@@ -66,12 +74,6 @@ mod linux {
                 let status = libc::getsockopt(self.0, libc::SOL_TCP, libc::TCP_INFO, to, &mut size);
                 (status == 0).then_some(info)
             }
-        }
-
-        /// Whether the peer has closed its side, even with bytes still unread.
-        pub fn is_hung_up(&self) -> bool {
-            const ESTABLISHED: u8 = 1;
-            self.info().is_some_and(|info| info.tcpi_state != ESTABLISHED)
         }
 
         pub fn has_resent(&self) -> bool {
@@ -158,10 +160,6 @@ mod elsewhere {
     impl Descriptor {
         pub fn of<T>(_: &T) -> Self {
             Self
-        }
-
-        pub fn is_hung_up(&self) -> bool {
-            false
         }
 
         pub fn has_resent(&self) -> bool {

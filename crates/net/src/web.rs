@@ -26,10 +26,10 @@ use tokio_rustls::server::TlsStream;
 
 use crate::drive::HEADER_BYTES_MAX;
 use crate::gate::{Admitted, Gate, Limits, Peer};
-use crate::handshakes::{Claim, Handshakes, hello};
+use crate::handshakes::{Claim, hello};
 use crate::listen::accept_all;
 use crate::path;
-use crate::seats::{Connections, Refusals, Seat, Standing};
+use crate::seats::{Connections, Lease, Refusals, Seat, Standing};
 use crate::session::ByteStream;
 
 /// A page runs only this server's files, and may call any server that a group leads it to.
@@ -129,15 +129,15 @@ pub fn serve_web(
     let limits = options.limits;
     let (seats, refusals) = (options.connections.clone(), Refusals::new("web"));
     let gate = Gate::new(limits, None, handler);
-    let site = Arc::new(Site { handshakes: gate.handshakes(), gate, options });
-    let run = move |socket, seat, _| site.clone().converse(socket, seat);
+    let site = Arc::new(Site { gate, options });
+    let run = move |socket, seat, lease: Lease| lease.run(site.clone().converse(socket, seat));
     Ok(async move {
         let (limit, refusals) = (limits.for_users(), &refusals);
-        let fits = |seat: Seat| async move { seat.fit_user(limit, refusals).await };
+        let fits = |seat: Seat| async move { seat.fit_user(limit, true, refusals).await };
         tokio::select! {
             biased;
             never = seats.shed(limits.unsent_bytes_max, refusals) => match never {},
-            never = accept_all(crate::lobby::Lobby::new(listener, seats.clone(), None), fits, run) => match never {},
+            never = accept_all((listener, &seats), || false, fits, run) => match never {},
         }
     })
 }
@@ -145,7 +145,6 @@ pub fn serve_web(
 struct Site {
     options: WebOptions,
     gate: Gate,
-    handshakes: Handshakes,
 }
 
 type Body = StreamBody<BoxStream<'static, io::Result<Frame<Bytes>>>>;
@@ -161,7 +160,10 @@ impl Site {
     ) -> io::Result<TlsStream<TcpStream>> {
         let (hello, socket) = hello(socket, &mut Vec::new()).await?;
         let config = tls.0.read().clone();
-        self.handshakes.wait(Claim::User, &socket).await?;
+        let lines = &self.gate.handshakes;
+        let turn = lines.wait(&lines.line_of(Claim::User(None)), &socket).await?;
+        tokio::task::yield_now().await;
+        drop(turn);
         StartHandshake::from_parts(hello, socket).into_stream(config).await
     }
 

@@ -141,6 +141,8 @@ pub enum Tag {
     Pass = 110,
     Preview = 111,
     WakeUp = 130,
+    /// Hashed, and never signed.
+    Crowd = 120,
     Vouch = 50,
     VouchLeaf = 51,
     VouchNode = 52,

@@ -18,6 +18,7 @@ mod channel;
 mod codec;
 mod contact;
 mod counts;
+mod crowd;
 mod decoder;
 mod disputes;
 mod effects;
@@ -101,6 +102,7 @@ pub use codec::{
 };
 pub use contact::Contact;
 pub use counts::Counts;
+pub use crowd::{Crowd, Mark};
 pub use ending::Ending;
 pub use entrustment::Entrustment;
 pub use entry::{Addressed, Class, Content, Entry, EntryHashes, Positions, Salt};

@@ -22,8 +22,8 @@ impl Handler for Server {
         self.has_standing(PublicKey(server))
     }
 
-    fn handshake_gap(&self) -> std::time::Duration {
-        self.authority.handshake_gap()
+    fn has_backlog(&self, group: [u8; 32], is_joining: bool) -> bool {
+        self.authority.has_backlog(GroupId(group), is_joining)
     }
 
     fn is_read(&self, request: &Incoming) -> bool {

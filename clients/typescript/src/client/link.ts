@@ -3,6 +3,8 @@
 import { concatBytes } from "@noble/hashes/utils.js";
 import { type Call, Crowded, type Lane, type Server, type Transport, TransportClosed } from "../net/transport.js";
 import type { Outcome } from "../routing/step.js";
+import { crowdOf, markOf } from "../rules/crowd.js";
+import { randomHex } from "../rules/keys.js";
 import { LIMITS } from "../rules/limits.js";
 import { bytes, encode, pair, u8 } from "../wire/bcs.js";
 import type { Frame } from "../wire/frames.js";
@@ -85,6 +87,11 @@ export class Link {
     return new Link(this.transport, this.server, [address]);
   }
 
+  /** Whether one of those replicas has said to wait for a handshake. */
+  isInLine(addresses = this.addresses): boolean {
+    return addresses.some((address) => (this.transport.inLineUntil?.(this.server, address) ?? 0) > 0);
+  }
+
   avoid(address: string): void {
     if (this.order[this.preferred] === address) this.preferred = (this.preferred + 1) % this.order.length;
   }
@@ -101,7 +108,8 @@ export class Link {
   async call(request: Request, options: CallOptions): Promise<Connection> {
     const added = options.wanted ? [encode(pair(u8, bytes), [STAPLES_ADDITION, encode(Wanted, options.wanted)])] : [];
     const body = concatBytes(Uint8Array.of(WIRE_VERSION), encode(Request, request), ...added);
-    const running = new Set<ReplicaCall>();
+    const [running, crowd] = [new Set<ReplicaCall>(), crowdOf(request)];
+    const mark = crowd ? () => markOf(crowd, randomHex(8)) : undefined;
     const watch = async (signal: AbortSignal): Promise<never> => {
       for (let since = performance.now() + uploadMs(body); ; since = performance.now()) {
         await this.untilSilent(running, () => since + SILENCE_MS, options, signal);
@@ -109,15 +117,14 @@ export class Link {
       }
     };
     const watchLine = async (signal: AbortSignal): Promise<never> => {
-      const isInLine = ({ address }: ReplicaCall) => (this.transport.inLineUntil?.(this.server, address) ?? 0) > 0;
       for (;;) {
         await sleep(2 * LIMITS.statusPeriodMs, signal);
-        if ([...running].some(isInLine)) options.inLine?.();
+        if (this.isInLine([...running].map(({ address }) => address))) options.inLine?.();
       }
     };
     try {
       const tasks = (signal: AbortSignal) => [
-        this.ask(body, running, options, signal),
+        this.ask({ body, mark }, running, options, signal),
         watch(signal),
         watchLine(signal),
       ];
@@ -130,7 +137,12 @@ export class Link {
     }
   }
 
-  private async ask(body: Call["body"], running: Set<ReplicaCall>, options: CallOptions, signal: AbortSignal) {
+  private async ask(
+    { body, mark }: Pick<Call, "body" | "mark">,
+    running: Set<ReplicaCall>,
+    options: CallOptions,
+    signal: AbortSignal,
+  ) {
     const [{ path, server }, { lane = "live", isErrand, isUrgent }] = [this, options];
     const failed = new Map<string, CallFailed>();
     for (let silences = 0, rounds = 0; ; ) {
@@ -146,7 +158,7 @@ export class Link {
             ? SILENCE_MS
             : waitMs - path.timeoutMs();
         const dueAt = performance.now() + uploadMs(body) + firstMs;
-        const call = new ReplicaCall(path, this.transport, { server, address, lane, body }, options, dueAt);
+        const call = new ReplicaCall(path, this.transport, { server, address, lane, body, mark }, options, dueAt);
         running.add(call);
         newest = call;
       } else if (running.size > 0) {
@@ -209,16 +221,24 @@ export function unlessProblem(frame: Frame): Frame {
 
 export type Errand = (options: CallOptions) => Promise<unknown>;
 
-/** Runs calls that are never repeated, within a limit, and hangs up. `link` is named in an error. */
-export async function runErrand(errand: Errand, limitMs: number, signal: AbortSignal, link?: Link) {
+/**
+ * Runs calls that are never repeated, within a limit, and hangs up. `link` is named in an error, and has `lineLimitMs`
+ * if it has the user in line.
+ */
+export async function runErrand(errand: Errand, limitMs: number, signal: AbortSignal, link?: Link, lineLimitMs = 0) {
   let outcome = "Silent" as Outcome;
   const heard = () => {
     outcome = "Waiting";
   };
   try {
+    const overdue = async (signal: AbortSignal) => {
+      await sleep(limitMs, signal);
+      if (lineLimitMs > limitMs && link?.isInLine()) await sleep(lineLimitMs - limitMs, signal);
+      return false;
+    };
     const isDone = await race(
-      (signal) => [errand({ signal, isErrand: true, heard }).then(() => true)],
-      limitMs,
+      (signal) => [errand({ signal, isErrand: true, heard }).then(() => true), overdue(signal)],
+      Infinity,
       signal,
     );
     if (isDone) return { outcome: "Answered", errors: [] } as const;

@@ -136,12 +136,12 @@ export class PinnedTransport implements Transport {
 
 function ignore(): void {}
 
-async function connect({ server, address, lane, connected }: Call, closing: AbortController, line: Line) {
+async function connect({ server, address, lane, mark, connected }: Call, closing: AbortController, line: Line) {
   const target = splitAddress(address.replace(/#\d+$/, ""));
   if (!target) throw new Error("the address is not host:port");
   // The system's resolver has limits of its own. It takes 5 s to pass over a name server that is down.
   const found = await lookup(target.host, { all: true });
-  const [{ signal }, servername, began] = [closing, `${lane}.invalid`, performance.now()];
+  const [{ signal }, servername, began] = [closing, `${mark ? `${mark()}.` : ""}${lane}.invalid`, performance.now()];
   const limit = setInterval(() => line.until() > performance.now() || closing.abort(), CONNECT_LIMIT_MS);
   try {
     const plain = await dial(found, target.port, signal);
@@ -163,7 +163,7 @@ async function connect({ server, address, lane, connected }: Call, closing: Abor
     const key = socket.getPeerX509Certificate()?.publicKey.export({ type: "spki", format: "der" }).toString("hex");
     if (key !== ED25519_SPKI_PREFIX + server) throw new Error("another server's key answers at this address");
     const settings = { initialWindowSize: WINDOW_BYTES };
-    const made = http2.connect(`https://${servername}`, { createConnection: () => socket, settings });
+    const made = http2.connect(`https://${lane}.invalid`, { createConnection: () => socket, settings });
     // Each call on a failed session gets the error itself.
     made.on("error", ignore).once("connect", () => made.destroyed || made.setLocalWindowSize(16 * WINDOW_BYTES));
     made.unref();

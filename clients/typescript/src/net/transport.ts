@@ -23,6 +23,8 @@ export interface Call {
   readonly address: string;
   readonly lane: Lane;
   readonly body: Uint8Array<ArrayBuffer>;
+  /** Makes the label that a new connection to a pinned listener puts before its lane's name. */
+  readonly mark?: (() => string) | undefined;
   /** Ends the call, also in the middle of the response. */
   readonly signal: AbortSignal;
   /** A transport that had to connect may tell how long the first round trip took. */

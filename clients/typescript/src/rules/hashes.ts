@@ -1,6 +1,20 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
-import { bool, bytes, type Codec, joined, list, option, pair, string, struct, u32, u64, Writer } from "../wire/bcs.js";
+import {
+  bool,
+  bytes,
+  type Codec,
+  fixed,
+  joined,
+  list,
+  option,
+  pair,
+  string,
+  struct,
+  u32,
+  u64,
+  Writer,
+} from "../wire/bcs.js";
 import { Head, Header, Unsigned } from "../wire/entries.js";
 import { Precedents } from "../wire/evidence.js";
 import { growing } from "../wire/extensions.js";
@@ -109,6 +123,7 @@ export const hash = {
   boundSeed: tagged(93, pair(pair(Salt, u32), bool)),
   unregistration: tagged(97, Unregistration),
   wakeUp: tagged(130, WakeUp),
+  crowd: tagged(120, struct({ salt: fixed(8), group: option(Hash), is_joining: bool })),
   vouch: tagged(50, Vouch),
   vouchLeaf: tagged(51, Hash),
   vouchNode: tagged(52, twoHashes),

@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -24,6 +24,8 @@ use tokio::time::{sleep, timeout};
 pub const SEED: [u8; 32] = [1; 32];
 /// The bytes that known servers' seeds are made of.
 const KNOWN: std::ops::Range<u8> = 2..8;
+/// The group that has a backlog, if the script says so.
+pub const CROWDED: [u8; 32] = [7; 32];
 pub const FLOOD_CHUNK_BYTES: usize = 10_000;
 pub const TRICKLE_BYTES: usize = 2000;
 
@@ -31,6 +33,7 @@ pub const TRICKLE_BYTES: usize = 2000;
 #[derive(Default)]
 pub struct Script {
     pub handled: AtomicUsize,
+    pub has_backlog: AtomicBool,
     pub flooded_bytes: AtomicUsize,
     /// Each open response holds a clone.
     open: Arc<()>,
@@ -45,6 +48,10 @@ impl Script {
 impl Handler for Script {
     fn knows(&self, server: ServerKey) -> bool {
         KNOWN.into_iter().any(|seed| Identity::new(&[seed; 32]).key() == server)
+    }
+
+    fn has_backlog(&self, group: [u8; 32], _: bool) -> bool {
+        group == CROWDED && self.has_backlog.load(SeqCst)
     }
 
     fn handle(self: Arc<Self>, request: Incoming) -> Response {

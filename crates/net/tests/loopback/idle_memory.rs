@@ -50,11 +50,11 @@ fn bytes_kept_after(calls: usize) -> u64 {
     let mut idle = Vec::with_capacity(CONNECTIONS + 1);
     idle.push(connect());
     let counted = allocation_counter::measure(|| idle.extend((0..CONNECTIONS).map(|_| connect())));
-    counted.bytes_current as u64 / CONNECTIONS as u64
+    // It also frees what the lobby made for them.
+    counted.bytes_current.max(0) as u64 / CONNECTIONS as u64
 }
 
 #[test]
-#[should_panic(expected = "K14: an idle connection keeps more than is reckoned for it")]
 fn a_connection_that_once_had_many_calls_keeps_no_more_than_its_share_of_the_memory() {
     let memory_bytes = 1 << 30;
     let limits =
@@ -62,8 +62,5 @@ fn a_connection_that_once_had_many_calls_keeps_no_more_than_its_share_of_the_mem
     let share = memory_bytes / limits.connections_max as u64;
     let [modest, once_busy] = [1, limits.anonymous_calls_max as usize].map(bytes_kept_after);
     assert!((1..=share).contains(&modest), "{modest} bytes");
-    assert!(
-        once_busy <= share,
-        "K14: an idle connection keeps more than is reckoned for it: {once_busy} bytes for {modest}"
-    );
+    assert!(once_busy <= share, "{once_busy} bytes for {modest}");
 }

@@ -257,16 +257,15 @@ async fn a_users_call_does_not_wait_for_calls_that_nobody_polls() {
 
 #[tokio::test]
 async fn a_users_further_calls_wait_for_a_place() {
-    // The thin framing has no setting for it.
-    for (net, most) in [(http_user(), 100), (user(), 256)] {
-        let server = Server::start(Limits { anonymous_calls_max: most, ..Limits::default() });
-        let mut replies = futures::future::join_all((0..most).map(|_| hold(&net, &server))).await;
-        let mut extra = tokio::spawn(net.call(server.call("extra")));
-        assert!(fetch(&user(), server.call("someone else")).await.is_ok());
-        assert!((&mut extra).now_or_never().is_none());
-        replies.pop();
-        assert!(soon(extra).await.unwrap().is_ok());
-    }
+    // Under 192, at which a user opens another connection. The thin framing has no setting for it.
+    let (net, most) = (http_user(), 100);
+    let server = Server::start(Limits { anonymous_calls_max: most, ..Limits::default() });
+    let mut replies = futures::future::join_all((0..most).map(|_| hold(&net, &server))).await;
+    let mut extra = tokio::spawn(net.call(server.call("extra")));
+    assert!(fetch(&user(), server.call("someone else")).await.is_ok());
+    assert!((&mut extra).now_or_never().is_none());
+    replies.pop();
+    assert!(soon(extra).await.unwrap().is_ok());
 }
 
 #[tokio::test]

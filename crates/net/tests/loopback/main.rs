@@ -1,6 +1,7 @@
 //! The transport on real loopback sockets.
 
 mod calls;
+mod crowds;
 mod failures;
 mod fixture;
 mod idle_memory;

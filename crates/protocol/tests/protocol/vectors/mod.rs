@@ -244,6 +244,18 @@ fn positions() -> Value {
     json!({ "streams": streams.iter().map(row).collect::<Value>() })
 }
 
+fn crowds() -> Value {
+    let crowds = [(None, false), (None, true), (Some(GroupId([7; 32])), true)];
+    let case = |(group, is_joining)| {
+        let (crowd, salt) = (Crowd { group, is_joining }, [0, 1, 2, 3, 4, 5, 6, 0xf7]);
+        let mark = crowd.mark(salt).to_string();
+        assert!(crowd.has(Mark::from_label(&mark).unwrap()));
+        assert!(!Crowd { is_joining: !is_joining, ..crowd }.has(crowd.mark(salt)));
+        json!({ "crowd": crowd, "salt": encoded(&salt), "mark": mark })
+    };
+    json!({ "marks": crowds.map(case) })
+}
+
 fn links() -> Value {
     let pastes = links::pastes()
         .into_iter()
@@ -306,6 +318,7 @@ fn the_committed_vectors_are_current() {
     let files = [
         ("answers", answers()),
         ("chains", chains()),
+        ("crowds", crowds()),
         ("encodings", encodings::all()),
         ("evidence", evidence()),
         ("hashes", hashes()),
