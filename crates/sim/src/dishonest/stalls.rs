@@ -6,7 +6,7 @@ use std::future::pending;
 use futures::{StreamExt, stream};
 use guildhall_host::Response;
 use guildhall_protocol::limits::STATUS_PERIOD;
-use guildhall_protocol::{Frame, Operation, Request, Status};
+use guildhall_protocol::{Frame, Operation, Overload, Request, SecretKey, Status};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::{Liar, Move, Role};
@@ -30,7 +30,9 @@ impl Liar {
         let Some(made) = made else { return answer };
         self.count(made, role);
         if made == Move::FalseWait {
-            let status = self.stage().dice.pick(&[Status::Waiting, Status::UpstreamDown]);
+            let word = self.false_word(request).map_or(Status::Waiting, Status::Overloaded);
+            let statuses = [Status::Waiting, Status::UpstreamDown, Status::Congested, word];
+            let status = self.stage().dice.pick(&statuses);
             return with_statuses(stream::pending().boxed(), status);
         }
         // Each frame is read as it comes, so that the real server sees a prompt reader.
@@ -56,6 +58,14 @@ impl Liar {
             },
         );
         with_statuses(held.boxed(), Status::Idle)
+    }
+
+    /// That the authority is overloaded, by an earlier tenure's key or a made-up one.
+    fn false_word(&self, request: &Request) -> Option<Overload> {
+        let ask = &request.ask()?.value;
+        let former = self.memory().key_before(ask.group, ask.tenure).map(|(_, key)| key);
+        let key = former.unwrap_or_else(|| SecretKey::from_seed([1; 32]));
+        Some(Overload::sign(&key, (ask.group, ask.tenure), self.stage().time()))
     }
 }
 

@@ -7,6 +7,7 @@ pub mod chain_first;
 pub mod dead_handshakes;
 pub mod delaying_homes;
 pub mod failover;
+pub mod false_waits;
 pub mod fronts;
 pub mod idle_tails;
 pub mod joining;
