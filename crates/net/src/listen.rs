@@ -21,7 +21,7 @@ const DESCRIPTORS_RESERVED: usize = 1 << 16;
 /// Other tasks run after so many, or a large enough crowd would take all the time just to be told to wait.
 const ACCEPTS_PER_THREAD: usize = 64;
 /// While a crowd waits, callers are taken in batches so far apart. Each would otherwise wake a thread.
-const TICK: Duration = Duration::from_millis(3);
+const TICK: Duration = Duration::from_millis(10);
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 
 /// A port that refuses connections until it [listens](Self::listen). So callers go elsewhere at once,

@@ -26,7 +26,7 @@ async fn callers_of_a_busy_server_are_told_to_wait_and_get_in_on_the_same_connec
     let server = Server::start(Limits::default());
     let _busy = Task::spawn(async {
         loop {
-            std::thread::sleep(Duration::from_millis(10));
+            std::thread::sleep(Duration::from_millis(20));
             tokio::task::yield_now().await;
         }
     });
@@ -40,7 +40,7 @@ async fn callers_of_a_busy_server_are_told_to_wait_and_get_in_on_the_same_connec
         assert_eq!(answer.unwrap(), b"hello");
         stage == Stage::InLine
     };
-    assert!(join_all((0..200).map(was_told)).await.contains(&true));
+    assert!(join_all((0..100).map(was_told)).await.contains(&true));
 }
 
 #[tokio::test]
