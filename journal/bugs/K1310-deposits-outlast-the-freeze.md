@@ -16,3 +16,7 @@ In that story a writer now waits 8.5 s, and waited 3.9 before K168, in one run e
 
 **Open: 80 kbit/s and less,** where two deposits side by side take over 3 s. The attempt is abandoned, and nothing is lost. On real processes a busy group of that size failed at 128 kbit/s before K168 too.
 To count each fragment as progress would close it, if each counted only once. That was not built. The expected failure is `the_deposits_cross_a_link_on_which_two_outlast_the_freeze`.
+
+## Down to 48 kbit/s
+
+**Fixed.** The first deposit now times the link, and no more go side by side than it carries in half of the freeze's 3 s. The expected failure, at 64 kbit/s, passes. A link that cannot carry one deposit of 16 KiB in 3 s is a stated limit.

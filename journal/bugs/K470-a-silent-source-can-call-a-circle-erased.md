@@ -35,3 +35,20 @@ By the third tester of stores and rescues, a model. Nothing was built.
 The price is encryption to a server's key, and a sealed value that handoffs and backups carry. Its size would still show. So this is open, not impossible.
 
 The expected failure is `an_emptied_circles_members_go_on_time_while_the_standby_is_away`.
+
+## A third reading
+
+By a model. Nothing was built.
+
+The first verdict was that members' signed goings prove nothing without the commits between them. But a source orders those commits itself, so a liar can already leave a return out. **The signed entries of state are therefore as good as the circle**, and only they need be encrypted to the standby. A `Parcel` under a key that is then dropped would do that.
+
+What stands in the way is a `Removal`, which no member signs.
+
+| The standby would | But |
+|---|---|
+| Judge the entries and erase the circle before its next cut | A `Removal` needs that user's going from the group, which only that cut brings. |
+| Be given the going too, and judge it by the roster that it has | The moderator may have been named since. An honest standby would then refuse for good, where today it always catches up. |
+| Return the key, so that the source puts the circle back | After a handoff the circle lacks its seal. |
+| Leave the circle out of its cuts until it is level, and judge it then | Sound, and never stuck. Every rule for a whole copy, a spare and a promise would need that exception, and handoffs must carry the parcels. |
+
+The last is the one to build.

@@ -138,3 +138,8 @@ Both are in `crates/server/tests/known/crowds.rs`, on simulated time. Each first
 - `unread_snapshots_leave_room_at_a_home…`: beside one member's unread snapshots, another of that group gets `Unavailable` from their home.
 
 A copy's share still has none.
+
+## Seals from deposits
+
+**Narrowed.** Past 1,024 streams the target already has every seal's signature, encrypted, before the release. The source then sent the seals all the same, at five times the size. It now sends only the key, and the target makes the seals, 16 deposits at a time. After any failure the seals are sent as before.
+`emptied_circles_do_not_stretch_a_handoffs_pause` now passes. The target still checks and folds a seal for each stream, so the pause still grows with their number.

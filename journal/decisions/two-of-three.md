@@ -53,7 +53,7 @@ One run each, with the debug build, on a machine that eight others were using.
 |---|---|
 | The home that returns after a rescue | 0 of 197 confirmed messages lost |
 | One group, signed ahead, by the standby's operator | A join got in 12 s after the loss |
-| 8,000 groups, by one command | 7,997 in 22 s, of which 12 are the lease. Three were refused as unfenced, probably since no member had a third home: no witness was named. |
+| 8,000 groups, by one command | 7,997 in 22 s, of which 12 are the lease. Three were refused as unfenced: no witness was named, and no member had a third home. In a later run of 200 smaller groups, the 20 that had no witness were just those that were refused. With a named one, a release build saved 8,000 of 8,000 in 24 s. |
 | 8,000 idle groups with a standby | 1.6 cores over six replicas, and 1.7 MB/s. The feeds still send each group a cut every 10 s. |
 
 The script of the second row was adapted in that the server names a witness, the owner signs ahead, and the operator runs `server reopen --from`.

@@ -284,6 +284,15 @@ impl Authority {
             PeerRequest::Shortfall { tenure, record, heads, waiting } => {
                 self.tenure(tenure).shortfall((caller, record), heads, waiting).await?
             }
+            PeerRequest::Redeem { tenure, attempt, number, first, release } => {
+                handoff::redeem_one(
+                    &self.tenure(tenure),
+                    (caller, attempt),
+                    (number, first),
+                    release,
+                )
+                .await?
+            }
             PeerRequest::Beat(beat) => handoff::take_beat(&self, caller, beat).await?,
             PeerRequest::Leases(round) => self.answer_round(caller, round).await?,
             PeerRequest::Inherit { tenure, attempt, row } => {

@@ -18,7 +18,7 @@ pub const DEPOSIT_STREAMS: usize = 256;
 pub const DEPOSIT_BYTES_MAX: usize = (DEPOSIT_STREAMS + 1) * size_of::<Signature>();
 
 /// With the final heads, this fixes the entry of every seal.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Sealing {
     pub salt: Salt,
     pub deadline: Time,
@@ -26,7 +26,7 @@ pub struct Sealing {
 }
 
 /// What a target needs to make the seals from its deposits.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Release {
     sealing: Sealing,
     time: Time,

@@ -117,7 +117,7 @@ pub use command::{
 pub use contain::Undo;
 pub use cuts::BACKLOG_BYTES_MAX;
 pub use dating::{Dating, MISDATED_MAX, Misdated};
-pub use deposits::{DEPOSIT_BYTES_MAX, Release, Sealing};
+pub use deposits::{DEPOSIT_BYTES_MAX, DEPOSIT_STREAMS, Release, Sealing};
 pub use diff::diff;
 pub use digest::{Digest, period};
 pub use directory::{Accounts, Directory, Known};

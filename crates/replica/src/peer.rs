@@ -135,6 +135,14 @@ pub enum PeerRequest {
     /// By the server of a tenure that began with `record` and has stopped, to its standby: what follows these heads?
     /// Some streams have more `waiting`, up to that size.
     Shortfall { tenure: TenureId, record: Hash, heads: Vec<Head>, waiting: Vec<(StreamId, u64)> },
+    /// By a source that has released a group with many streams: make the seals of the deposit that begins with `first`.
+    Redeem {
+        tenure: TenureId,
+        attempt: u64,
+        number: u32,
+        first: StreamId,
+        release: guildhall_machine::Release,
+    },
 }
 
 #[doc(hidden)]

@@ -1,24 +1,26 @@
 //! Brings a frozen group's [deposits](guildhall_machine::Deposits) to the target, which makes the seals from
-//! them if a [parcel](super::parcels) is all that can reach it after the release.
+//! them after the release. They are a fifth of the seals' size, and a [parcel](super::parcels) can bring the rest.
 
 use std::sync::Arc;
 
-use futures::StreamExt;
 use futures::stream::FuturesOrdered;
+use futures::{StreamExt, TryStreamExt, stream};
 use guildhall_copy::{Part, Pass, Sizes};
 use guildhall_machine::{
-    Command, DEPOSIT_BYTES_MAX, Group, NextStep, Outcome, Release, TargetStep,
+    Command, DEPOSIT_BYTES_MAX, DEPOSIT_STREAMS, Group, NextStep, Outcome, Release, TargetStep,
 };
 use guildhall_protocol::{Handoff, HandoffOutcome, Hash, Parcel, PublicKey, StreamId, encode};
 use guildhall_replica::peer::{PeerFrame, PeerRequest};
 use guildhall_replica::{Answer, bad_request};
+use tokio::time::Instant;
 
 use super::courier::{Courier, Failure, Pace, again};
 use super::import::{admit_owed, incoming};
+use super::patience::FREEZE_WAIT;
 use super::target::{admit_piece, copy};
 use crate::LocalTenure;
 
-/// Under way at once. It begins with one, so that a slow link shows progress before writers are let go.
+/// Under way at once. It begins with one, which shows how many the link carries before writers are let go.
 const REQUESTS_MAX: usize = 16;
 
 /// The source's end. `taken` counts those that the target has, over all tries: each prolongs the freeze once,
@@ -44,8 +46,9 @@ pub async fn send_deposits(
     };
     let mut left = (0..).zip(group.deposits_streams()).skip(*taken);
     let mut requests = FuturesOrdered::new();
+    let (began, mut most) = (Instant::now(), None);
     loop {
-        let room = (*taken + 1).min(REQUESTS_MAX) - requests.len();
+        let room = (*taken + 1).min(most.unwrap_or(1)).saturating_sub(requests.len());
         requests.extend(left.by_ref().take(room).map(send));
         match requests.next().await.transpose()? {
             Some(PeerFrame::Yes) => *taken += 1,
@@ -53,7 +56,38 @@ pub async fn send_deposits(
             None => return Ok(()),
         }
         courier.patience.prolong_freeze();
+        most.get_or_insert_with(|| {
+            let each = began.elapsed().saturating_sub(courier.round_trip());
+            ((FREEZE_WAIT / 2).div_duration_f64(each) as usize).clamp(1, REQUESTS_MAX)
+        });
     }
+}
+
+/// Has the target make the seals of the released `group` from its deposits, and begin by `record`.
+pub async fn send_release(
+    local: &LocalTenure,
+    courier: &Courier,
+    group: &Group,
+    record: Handoff,
+) -> Result<(), Failure> {
+    let (tenure, attempt) = (local.id.next(), group.tenure.attempt);
+    let release = &group.release().ok_or_else(|| again("the group is not released"))?;
+    let send = async |request: PeerRequest, pace| match courier.send(&request, pace).await? {
+        PeerFrame::Yes => {
+            courier.patience.note_progress();
+            Ok(())
+        }
+        _ => Err(again("the target cannot make the seals from its deposits")),
+    };
+    let redeem = |(number, streams): (u32, Vec<StreamId>)| async move {
+        let (first, release) = (streams[0], release.clone());
+        let request = PeerRequest::Redeem { tenure, attempt, number, first, release };
+        send(request, Pace::Bulk(courier.turn().await)).await
+    };
+    let all = stream::iter((0..).zip(group.deposits_streams())).map(Ok);
+    all.try_for_each_concurrent(REQUESTS_MAX, redeem).await?;
+    let (runs, refusals, then) = (Vec::new(), Vec::new(), NextStep::Activate(record));
+    send(PeerRequest::Copy { tenure, attempt, runs, refusals, then }, Pace::Urgent).await
 }
 
 /// The target's end. Its promise covers them, as it does the seals.
@@ -85,14 +119,35 @@ pub async fn redeem(
     release: Release,
     record: Handoff,
 ) -> Answer<PeerFrame> {
-    let take = |runs, then| copy(local, source, held.tenure.arrival, (runs, Vec::new()), then);
-    for (number, streams) in (0..).zip(held.deposits_streams()) {
-        let runs = missing_seals(local, number, release.clone(), streams).await?;
-        if !runs.is_empty() && !matches!(take(runs, NextStep::Wait).await?, PeerFrame::Yes) {
+    let (attempt, all) = (held.tenure.arrival, held.deposits_streams());
+    for (number, streams) in (0..).zip(all) {
+        let taken = redeem_one(local, (source, attempt), (number, streams[0]), release.clone());
+        if !matches!(taken.await?, PeerFrame::Yes) {
             return Ok(PeerFrame::No);
         }
     }
-    take(Vec::new(), NextStep::Activate(record)).await
+    copy(local, source, attempt, Default::default(), NextStep::Activate(record)).await
+}
+
+/// The same for one deposit, which begins with the stream `first`.
+pub async fn redeem_one(
+    local: &LocalTenure,
+    (source, attempt): (PublicKey, u64),
+    (number, first): (u32, StreamId),
+    release: Release,
+) -> Answer<PeerFrame> {
+    let ticket = admit_piece(local, source, attempt, DEPOSIT_BYTES_MAX).await?;
+    // Another replica may have taken the deposit.
+    let view = local.shard().confirmed_view().await?;
+    let held = view.groups.get(&local.id).map(|it| it.streams.range(first..).take(DEPOSIT_STREAMS));
+    let streams = Vec::from_iter(held.into_iter().flatten().map(|(id, _)| *id));
+    drop(view);
+    let runs = missing_seals(local, number, release, streams).await?;
+    drop(ticket);
+    match runs.is_empty() {
+        true => Ok(PeerFrame::Yes),
+        false => copy(local, source, attempt, (runs, Vec::new()), NextStep::Wait).await,
+    }
 }
 
 /// Those that one deposit gives, and that the copy still lacks.

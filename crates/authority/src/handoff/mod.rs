@@ -50,7 +50,7 @@ use guildhall_replica::Shard;
 use crate::Authority;
 use crate::losses::finish_loss;
 pub use beats::take_beat;
-pub use deposits::take_deposit;
+pub use deposits::{redeem_one, take_deposit};
 pub use fate::heed_owner;
 pub use feeders::feed_for_leader;
 pub use foretelling::foretold;

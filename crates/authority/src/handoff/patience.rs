@@ -12,7 +12,7 @@ use tokio::time::{Instant, timeout_at};
 const COPY_WAIT: Duration = Duration::from_secs(30);
 /// Writers wait no longer than this, however well the rest of the copy moves, and as long again
 /// after each [deposit](super::deposits). Otherwise members could make too many circles for any handoff.
-const FREEZE_WAIT: Duration = Duration::from_secs(3);
+pub const FREEZE_WAIT: Duration = Duration::from_secs(3);
 
 pub struct Patience(watch::Sender<Times>);
 

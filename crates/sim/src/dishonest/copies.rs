@@ -99,6 +99,7 @@ pub fn group(request: &PeerRequest) -> Option<GroupId> {
         | PeerRequest::Heads { tenure, .. }
         | PeerRequest::LastHeads { tenure }
         | PeerRequest::Deposit { tenure, .. }
+        | PeerRequest::Redeem { tenure, .. }
         | PeerRequest::Foretold { tenure, .. }
         | PeerRequest::Inherit { tenure, .. }
         | PeerRequest::Fate { tenure, .. } => Some(tenure.group),

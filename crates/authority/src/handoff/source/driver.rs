@@ -18,7 +18,7 @@ use super::pacing::NOTICE_REQUESTS_MAX;
 use super::tasks::{Done, Gauges, Question, Seen, Stage, Step, Task};
 use crate::LocalTenure;
 use crate::handoff::courier::{Courier, Failure, Pace, again};
-use crate::handoff::deposits::send_deposits;
+use crate::handoff::deposits::{send_deposits, send_release};
 use crate::handoff::foretelling::Foreteller;
 use crate::handoff::sender::Sender;
 use crate::handoff::shares;
@@ -328,6 +328,12 @@ impl Driver {
         let Some(Record::Handoff(handoff)) = group.tenure.chain.records().last().cloned() else {
             return Err(again("the chain does not end with a handoff"));
         };
+        // After any failure the seals themselves are sent.
+        if self.deposited.take().is_some() {
+            return send_release(&self.local, &self.courier, &group, handoff)
+                .await
+                .map(|()| Done::Yes);
+        }
         let sender = self.sender()?;
         sender.repeat_remainder(&group, is_bulk).await?;
         sender.pass(group, NextStep::Activate(handoff), is_bulk).await?;

@@ -108,3 +108,35 @@ fn a_tail_through_a_home_stays_open_while_a_target_takes_long_to_activate() {
         assert!(opens == 1, "the home ended the tail, which was opened {opens} times");
     });
 }
+
+/// A writer's longest wait during a handoff, once so many members have each made and left 1,000
+/// circles. Signing takes no simulated time, so a slow link stands for the cost of a seal.
+async fn longest_wait_in_a_handoff(makers: usize) -> Duration {
+    let scene = Scene::new(Policy::Full).await;
+    for _ in 0..makers {
+        let maker = scene.member().await;
+        assert!(make_circles(&scene, &maker, 1000).await);
+        maker.group.leave(scene.stream).await.unwrap();
+    }
+    let (writer, target) = (scene.member().await, scene.site("second").await);
+    scene.world.set_uplink(&target.config.replicas, link_of(1_000_000));
+    let (handoff, mut longest) = (order(&scene, &target), Duration::ZERO);
+    while !handoff.is_finished() {
+        let began = Instant::now();
+        writer.group.send_text(scene.stream, "hello").await.unwrap();
+        longest = longest.max(began.elapsed());
+        sleep(ms(200)).await;
+    }
+    handoff.await.unwrap().unwrap();
+    longest
+}
+
+#[test]
+fn emptied_circles_do_not_stretch_a_handoffs_pause() {
+    let [calm, wait] = [0, 3].map(|makers| run(longest_wait_in_a_handoff(makers)));
+    assert!(calm < seconds(1));
+    assert!(
+        wait <= seconds(3),
+        "K57: emptied circles made a handoff pause writes for over 3 s: {wait:?} for {calm:?}"
+    );
+}

@@ -152,7 +152,6 @@ fn the_deposits_cross_a_thin_link() {
 }
 
 #[test]
-#[should_panic(expected = "K1310: the deposits were too slow")]
 fn the_deposits_cross_a_link_on_which_two_outlast_the_freeze() {
     hand_off_over(Uplink { bits_per_s: Some(64_000), ..far() });
 }

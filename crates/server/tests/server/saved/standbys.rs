@@ -335,8 +335,9 @@ fn a_standby_that_is_far_behind_a_purge_can_rescue_at_every_moment_of_catching_u
             let scene = &it.scene;
             part(scene, &scene.first, &it.standby);
             sleep(seconds(60)).await;
-            let purged = scene.say("purged").await;
-            // With a second stream in its second, the burst cannot be cut.
+            // No cut may lack a topic whose purge is still to come.
+            let topic = scene.owner.set(scene.stream, Setting::Topic("purged".into())).await;
+            let purged = topic.unwrap().position();
             let circle = scene.owner.create_circle("other", Policy::Full).await.unwrap();
             scene.repeat(scene.stream, &"x".repeat(20_000), 500).await;
             scene.owner.send_text(circle, "meanwhile").await.unwrap();
