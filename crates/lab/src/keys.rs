@@ -1,27 +1,49 @@
 //! Every key of a run, derived from its seed.
 
-use std::sync::OnceLock;
-
 use guildhall_judge::translate::{self, Numbering};
 use guildhall_protocol::{
     Chain, Charter, Genesis, Handoff, Profile, PublicKey, RECORD_VERSION, Record, SecretKey,
     Succession,
 };
+use parking_lot::RwLock;
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::plan::{GroupNumber, Plan, ServerNumber, StreamNumber, UserNumber, derive, pair};
 use crate::record::{self, Key, Names, long_digest};
 
-/// The keys of users, servers, past tenures and invites.
+const SHARDS: usize = 256;
+
+/// The keys of users, servers, past tenures and invites. A user's takes some 15 µs to derive, so a
+/// process derives only those that it needs.
 pub struct Keys {
     seed: u64,
     pub servers: Vec<SecretKey>,
-    secrets: Vec<OnceLock<Box<SecretKey>>>,
-    invites: Vec<OnceLock<SecretKey>>,
-    /// Of the plan's actors. Deriving every user's key would take one core most of a minute.
-    numbers: FxHashMap<u64, UserNumber>,
-    publics: FxHashMap<UserNumber, PublicKey>,
+    secrets: Memo<SecretKey>,
+    invites: Memo<SecretKey>,
+    publics: Memo<PublicKey>,
+    /// Of the users in `publics`, by their keys' digests.
+    numbers: Memo<UserNumber>,
+}
+
+/// Values that are worked out once, for many threads.
+struct Memo<T>(Vec<RwLock<FxHashMap<u64, T>>>);
+
+impl<T: Clone> Memo<T> {
+    fn new() -> Self {
+        Self((0..SHARDS).map(|_| RwLock::default()).collect())
+    }
+
+    fn get(&self, key: u64) -> Option<T> {
+        self.0[key as usize % SHARDS].read().get(&key).cloned()
+    }
+
+    fn get_or_make(&self, key: u64, make: impl FnOnce() -> T) -> T {
+        self.get(key).unwrap_or_else(|| {
+            let value = make();
+            self.0[key as usize % SHARDS].write().entry(key).or_insert(value).clone()
+        })
+    }
 }
 
 /// Tells the checker who the plan's users are.
@@ -51,10 +73,6 @@ pub fn secret(seed: u64, purpose: &str, index: u64) -> SecretKey {
     SecretKey::from_seed(derive(seed, purpose, index))
 }
 
-fn user_key(seed: u64, user: UserNumber) -> SecretKey {
-    secret(seed, "user", user.into())
-}
-
 /// 16 bytes of salt for one purpose.
 pub fn salt(seed: u64, purpose: &str, index: u64) -> [u8; 16] {
     let bytes = derive(seed, purpose, index);
@@ -65,25 +83,40 @@ impl Keys {
     pub fn new(plan: &Plan) -> Self {
         let seed = plan.seed;
         let servers = 0..plan.federation.servers.len() as u64;
-        let actors = FxHashSet::from_iter(plan.actors()).into_par_iter();
-        let publics: FxHashMap<_, _> =
-            actors.map(|user| (user, user_key(seed, user).public())).collect();
         Self {
             seed,
             servers: servers.map(|server| secret(seed, "server", server)).collect(),
-            secrets: (0..plan.federation.users()).map(|_| OnceLock::new()).collect(),
-            invites: plan.streams.iter().map(|_| OnceLock::new()).collect(),
-            numbers: publics.iter().map(|(user, key)| (long_digest(&key.0), *user)).collect(),
-            publics,
+            secrets: Memo::new(),
+            invites: Memo::new(),
+            publics: Memo::new(),
+            numbers: Memo::new(),
         }
     }
 
-    pub fn user(&self, user: UserNumber) -> &SecretKey {
-        self.secrets[user as usize].get_or_init(|| Box::new(user_key(self.seed, user)))
+    /// A user's key, for one use. Nothing of it is kept.
+    pub fn derive(&self, user: UserNumber) -> SecretKey {
+        secret(self.seed, "user", user.into())
+    }
+
+    pub fn user(&self, user: UserNumber) -> SecretKey {
+        self.secrets.get_or_make(user.into(), || self.introduce(user))
     }
 
     pub fn public(&self, user: UserNumber) -> PublicKey {
-        self.publics.get(&user).copied().unwrap_or_else(|| user_key(self.seed, user).public())
+        self.publics.get(user.into()).unwrap_or_else(|| self.introduce(user).public())
+    }
+
+    /// A user's key, of which the public half is kept.
+    pub fn introduce(&self, user: UserNumber) -> SecretKey {
+        let key = self.derive(user);
+        self.numbers.get_or_make(long_digest(&key.public().0), || user);
+        self.publics.get_or_make(user.into(), || key.public());
+        key
+    }
+
+    /// Has [`Self::user_number`] know these users.
+    pub fn expect(&self, users: impl Iterator<Item = UserNumber>) {
+        FxHashSet::from_iter(users).into_par_iter().for_each(|user| _ = self.public(user));
     }
 
     /// The name under which a user is registered.
@@ -97,9 +130,9 @@ impl Keys {
         Profile { name: Self::handle(user), home: Some(home) }
     }
 
-    /// A key that is no actor's gets a number that is no user's.
+    /// A key that was neither used nor expected here gets a number that is no user's.
     pub fn user_number(&self, key: &PublicKey) -> UserNumber {
-        self.numbers.get(&long_digest(&key.0)).copied().unwrap_or(UserNumber::MAX)
+        self.numbers.get(long_digest(&key.0)).unwrap_or(UserNumber::MAX)
     }
 
     pub fn server_number(&self, key: &PublicKey) -> Option<ServerNumber> {
@@ -107,8 +140,8 @@ impl Keys {
     }
 
     /// A stream's one invite, which never runs out.
-    pub fn invite(&self, stream: StreamNumber) -> &SecretKey {
-        self.invites[stream as usize].get_or_init(|| secret(self.seed, "invite", stream.into()))
+    pub fn invite(&self, stream: StreamNumber) -> SecretKey {
+        self.invites.get_or_make(stream.into(), || secret(self.seed, "invite", stream.into()))
     }
 
     /// The key of a tenure that began before the run.
@@ -118,7 +151,7 @@ impl Keys {
 
     /// A group's chain at the end of setup.
     pub fn chain(&self, plan: &Plan, group: GroupNumber) -> anyhow::Result<Chain> {
-        let owner = self.user(plan.members(group)[0]);
+        let owner = self.derive(plan.members(group)[0]);
         let servers = &plan.group(group).tenures;
         let founder = &self.servers[servers[0]];
         let salt = salt(self.seed, "charter", group.into());

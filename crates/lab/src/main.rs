@@ -24,6 +24,8 @@ enum Command {
     Run(fleet::RunArguments),
     /// Plays this machine's share of a run on many machines, and writes its record.
     Share(fleet::ShareArguments),
+    /// Prints what each machine of a run on many would do, and which to start early.
+    Layout(fleet::LayoutArguments),
     /// Merges the records of a run on many machines, and reports and exits as `run` does.
     Merge(fleet::MergeArguments),
     /// Runs a scenario on this machine with real packets between its sites. Needs root or a user
@@ -64,6 +66,7 @@ fn main() -> ExitCode {
         Command::Run(arguments) => fleet::run(&arguments),
         Command::Assist(seat) => fleet::assist(&seat),
         Command::Share(arguments) => fleet::share(&arguments),
+        Command::Layout(arguments) => fleet::show_layout(&arguments),
         Command::Merge(arguments) => fleet::merge(&arguments),
         Command::Packets(arguments) => packets::run(&arguments),
         Command::Calls(arguments) => guildhall_lab::calls::run(&arguments),

@@ -8,6 +8,7 @@ use std::time::Duration;
 use serde_json::Value;
 
 const SMOKE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/smoke.toml");
+const OPENING: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/scenarios/opening.toml");
 /// Three for each of the two servers that the scenario names, and three for all else.
 const MACHINES: usize = 9;
 /// It has a replica of the first authority, which the scenario's own fault spares.
@@ -127,6 +128,57 @@ fn smoke_passes_every_gate_on_nine_machines() {
     }
 }
 
+/// Those that `layout` says to start early.
+fn early_machines(directory: &Path, scenario: &str) -> Vec<usize> {
+    let layout = text(&lab(directory, &["layout", scenario, "--hosts", "hosts"]).output().unwrap());
+    let early = layout.lines().filter(|line| line.contains("early"));
+    early.map(|line| line.split_whitespace().next().unwrap().parse().unwrap()).collect()
+}
+
+#[test]
+fn a_standby_is_whole_before_most_machines_start_and_a_site_goes_dark() {
+    let temporary = tempfile::tempdir().unwrap();
+    let directory = temporary.path();
+    let [low, high, ..] = std::process::id().to_le_bytes();
+    let sites = [["east"; 6].as_slice(), &["west"; 3], &["provider"; 3]].concat();
+    let host = |(index, site)| {
+        format!("127.{}.{low}.{} 1 site={site} processes=2\n", 250 + high % 5, 101 + index)
+    };
+    let hosts = String::from_iter(sites.iter().enumerate().map(host));
+    std::fs::write(directory.join("hosts"), hosts).unwrap();
+    let early = early_machines(directory, OPENING);
+    assert_eq!(early, [0, 1, 2, 3, 4, 6, 7, 9, 10]);
+
+    let start = |index: &usize| share(directory, OPENING, *index).spawn().unwrap();
+    let mut shares = Vec::from_iter(early.iter().map(start));
+    let mut progress = BufReader::new(shares[0].stderr.as_mut().unwrap()).lines();
+    assert!(progress.any(|line| line.unwrap().contains("the standbys are whole")));
+    shares.extend((0..sites.len()).filter(|it| !early.contains(it)).map(|it| start(&it)));
+    for share in shares {
+        let output = share.wait_with_output().unwrap();
+        assert!(output.status.success(), "{}", text(&output));
+    }
+
+    let further = [5, 8, 11].map(|machine| format!("{machine}.1.record"));
+    let records = (0..sites.len()).map(|machine| format!("{machine}.record")).chain(further);
+    let records = Vec::from_iter(records);
+    let merge = |records: &[String]| {
+        let mut merge = lab(directory, &["merge", OPENING, "--report", "report"]);
+        text(&merge.args(records).output().unwrap())
+    };
+    let summary = merge(&records);
+    let report = std::fs::read(directory.join("report")).expect(&summary);
+    let report: Value = serde_json::from_slice(&report).unwrap();
+    for (gate, tally) in report["gates"].as_object().unwrap() {
+        assert!(tally["violations"] == 0 && tally["checked"] != 0, "{gate}:\n{summary}");
+    }
+    assert!(report["void"].as_str().is_none_or(|why| why.contains("behind schedule")), "{summary}");
+    let figures = ["client_processes", "machines"].map(|key| report["figures"][key].as_f64());
+    assert_eq!(figures, [Some(6.0), Some(12.0)], "{summary}");
+    let incomplete = merge(&records[..records.len() - 1]);
+    assert!(incomplete.contains("0 records of a further process of machine 11"), "{incomplete}");
+}
+
 #[test]
 fn a_bad_list_or_a_scenario_for_one_machine_is_refused() {
     let directory = tempfile::tempdir().unwrap();
@@ -135,6 +187,7 @@ fn a_bad_list_or_a_scenario_for_one_machine_is_refused() {
         (SMOKE, "127.0.0.1 1\n127.0.0.2 1\n", "too few hosts"),
         (SMOKE, "127.0.0.1 1\n127.0.0.1 2\n", "line 2: 127.0.0.1 is listed twice"),
         (SMOKE, "127.0.0.1 none\n", "not a number of cores"),
+        (SMOKE, "127.0.0.1 1 processes=0\n", "processes must be from 1"),
         (SMOKE, "# nobody\n", "no host has index 0"),
         (&twins, "127.0.0.1 1\n", "[twin] is supported on one machine only"),
     ] {

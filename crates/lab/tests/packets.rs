@@ -41,7 +41,7 @@ fn every_gate_holds_over_a_long_narrow_lossy_link() {
     let report: Value = serde_json::from_slice(&report).unwrap();
     let was_late = report["void"].as_str().is_some_and(|why| why.contains("behind schedule"));
     assert_eq!(output.status.code(), Some(if was_late { 4 } else { 0 }), "{text}");
-    assert!(report["joins"]["far"]["p50_ms"].as_f64() > Some(80.0), "{text}");
+    assert!(report["joins"]["far"]["p50_ms"].as_f64() > Some(120.0), "{text}");
 
     let paths = report["network"]["paths"].as_array().unwrap();
     assert!(paths.iter().all(|path| path["congestion_control"] == "cubic"), "{text}");

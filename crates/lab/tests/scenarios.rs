@@ -38,6 +38,18 @@ fn clients_follow_in_the_shares_that_tails_gives() {
 }
 
 #[test]
+fn busy_channels_have_more_followers() {
+    let plan = plan("channels", 1, false);
+    let (mut commits, mut followers) = (vec![0; plan.streams.len()], vec![0; plan.streams.len()]);
+    plan.commits.iter().for_each(|commit| commits[commit.author.stream as usize] += 1);
+    (0..20_000).flat_map(|user| plan.followed(user, 0)).for_each(|it| followers[it as usize] += 1);
+    let mut channels = Vec::from_iter(plan.group(0).channels.clone().map(|it| it as usize));
+    channels.sort_by_key(|channel| commits[*channel]);
+    let [quietest, busiest] = [0, channels.len() - 1].map(|rank| followers[channels[rank]]);
+    assert!(busiest > 5 * quietest && quietest > 0, "{busiest} and {quietest}");
+}
+
+#[test]
 fn a_byte_order_mark_and_windows_line_ends_are_fine() {
     let text = format!("\u{feff}{}", text("smoke").replace('\n', "\r\n"));
     assert_eq!(Scenario::parse(&text).unwrap().name, "smoke");

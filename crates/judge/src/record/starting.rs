@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Digest, Fact, Setting, UserNumber};
+use super::{Digest, Fact, Setting};
 
 /// Of the starting history's ids, one in this many is kept.
 const ID_EVERY: u64 = 64;
@@ -78,14 +78,6 @@ impl StartingStream {
     pub fn changes(&self) -> impl Iterator<Item = (u64, u32, Fact)> {
         let set = |(&name, &value)| (self.length - 1, 0, Fact::Set(Setting::Key { name, value }));
         self.changes.iter().cloned().chain(self.keys.iter().map(set))
-    }
-
-    /// Each member, with the position of their join.
-    pub fn joins(&self) -> impl DoubleEndedIterator<Item = (UserNumber, u64)> {
-        self.changes.iter().filter_map(|(position, _, fact)| match *fact {
-            Fact::Create { owner: user, .. } | Fact::Join { user, .. } => Some((user, *position)),
-            _ => None,
-        })
     }
 
     /// The id at a position, if it was kept.

@@ -67,7 +67,7 @@ impl Profile {
     }
 
     fn owner(stage: &Stage) -> anyhow::Result<Self> {
-        let owner = Self::new(stage, stage.owner_key())?;
+        let owner = Self::new(stage, &stage.owner_key())?;
         owner.run(stage, &format!("group show GROUP --server {}", stage.link.hints[0]))?;
         Ok(owner)
     }

@@ -18,7 +18,7 @@ use crate::network::{Addresses, Network};
 use crate::plan::{Plan, ServerNumber, Share};
 use crate::record::digest;
 use crate::scenario::Scenario;
-use crate::setup::{self, Setup, Starting};
+use crate::setup::{self, Origin, Setup, Starting};
 
 const START_LIMIT: Duration = Duration::from_secs(120);
 const RESTARTS: usize = 3;
@@ -55,15 +55,17 @@ impl Stage {
         let ids = Vec::from_iter(servers.flat_map(|server| replicas(&plan, server)));
         let cores = Cores::new(&plan, (Share::WHOLE, &ids), 0)?;
         let (addresses, epoch) = (&network.addresses, setup::epoch());
-        let (seeded, starting) =
-            Setup { plan: &plan, keys: &keys, addresses, epoch, seals_apart: false }
+        let origin = Origin { plan: &plan, keys: &keys, epoch };
+        let (seeded, mut starting) =
+            Setup { origin, addresses, share: Share::WHOLE, replicas: &ids, seals_apart: false }
                 .load(cache.unwrap_or(&directory.join("starting")))?;
         let cluster =
             Cluster::install((&plan, &keys, &network), ids, cores, binary, (directory, &seeded))?;
-        let chain = &starting.chains[0];
+        starting.streams = origin.accounts(&starting.ids)?;
+        let chain = starting.chain(0);
         let (group, tenure) = (chain.group(), chain.current().number);
         let streams = (0..).zip(starting.stream_ids.iter().flatten()).take(3);
-        let invites = streams.map(|(number, id)| (*id, keys.invite(number).clone())).collect();
+        let invites = streams.map(|(number, id)| (*id, keys.invite(number))).collect();
         let hints = vec![hint(&plan, &keys, addresses, plan.group(0).tenures[tenure as usize])];
         let homes = BTreeSet::from_iter(plan.members(0).iter().map(|it| plan.federation.home(*it)));
         Ok(Self {
@@ -115,13 +117,13 @@ impl Stage {
         self.link.group.stream()
     }
 
-    pub fn owner_key(&self) -> &SecretKey {
+    pub fn owner_key(&self) -> SecretKey {
         self.keys.user(self.plan.members(0)[0])
     }
 
     /// The group, to an owner who has no connection yet and has verified nothing.
     pub fn owner(&self) -> Group {
-        new_client(self.owner_key(), None).invited(&self.link)
+        new_client(&self.owner_key(), None).invited(&self.link)
     }
 
     /// The key of someone who joins next.

@@ -91,12 +91,19 @@ impl<'a> Timeline<'a> {
         user: Option<UserNumber>,
         group: GroupNumber,
     ) -> impl Iterator<Item = (Micros, Micros)> {
-        self.faults.iter().filter_map(move |fault| {
+        // A dark site has a fault for each of its servers, and this is asked of every request.
+        let home = user.map(|user| self.plan.federation.home(user));
+        let first = self.plan.group(group).tenures.last().copied();
+        let handoffs = self.handoffs.get(&group).map_or(&[][..], Vec::as_slice);
+        let near = self.faults.iter().filter(move |Fault { server, .. }| {
+            [home, first].contains(&Some(*server)) || handoffs.iter().any(|it| it.to == *server)
+        });
+        near.filter_map(move |fault| {
             let down = self.plan.scenario.faults[fault.block].kind != FaultKind::SlowDisk;
             let is_outage = fault.whole_server && down && self.needs(user, group, fault);
             // A rescue ends it for the group, though not for the users of that server.
-            let is_home = user.is_some_and(|user| self.plan.federation.home(user) == fault.server);
-            let rescues = self.handoffs.get(&group).into_iter().flatten().filter(|one| {
+            let is_home = home == Some(fault.server);
+            let rescues = handoffs.iter().filter(|one| {
                 self.plan.scenario.handoffs[one.block].rescue
                     && one.done
                     && one.from == fault.server

@@ -119,7 +119,7 @@ pub async fn rejoin(world: &Arc<World>, planned: &PlannedChurn, Author { stream,
         ChurnKind::CircleRemove => {
             let (id, invite, key) =
                 (world.stream_id(stream), world.keys.invite(stream), world.keys.public(user));
-            let join = Content::join(world.group_id(group), id, invite, key, Profile::default());
+            let join = Content::join(world.group_id(group), id, &invite, key, Profile::default());
             if world.control(Author { stream, user }, join).await {
                 world.crowds.of(group).circles.entry(user).or_default().push(stream);
             }

@@ -32,11 +32,11 @@ pub struct Crowd {
     pub circles: FxHashMap<UserNumber, Vec<StreamNumber>>,
 }
 
-/// The crowd of each group.
-pub struct Crowds(Vec<Mutex<Crowd>>);
+/// The crowd of each group that concerns this process.
+pub struct Crowds(Vec<Option<Box<Mutex<Crowd>>>>);
 
 impl Crowds {
-    pub fn new(plan: &Plan) -> Self {
+    pub fn new(plan: &Plan, concerns: impl Iterator<Item = bool>) -> Self {
         let crowd = |group: &crate::plan::GroupPlan| {
             let mut crowd =
                 Crowd { residents: group.online.iter().copied().collect(), ..Crowd::default() };
@@ -49,13 +49,13 @@ impl Crowds {
                     .iter()
                     .for_each(|user| crowd.circles.entry(*user).or_default().push(circle));
             }
-            Mutex::new(crowd)
+            Box::new(Mutex::new(crowd))
         };
-        Self(plan.groups.iter().map(crowd).collect())
+        Self(plan.groups.iter().zip(concerns).map(|(group, is)| is.then(|| crowd(group))).collect())
     }
 
     pub fn of(&self, group: GroupNumber) -> MutexGuard<'_, Crowd> {
-        self.0[group as usize].lock()
+        self.0[group as usize].as_ref().expect("the share says which groups concern it").lock()
     }
 }
 

@@ -117,7 +117,7 @@ impl Faults {
         let is_rolling = spec.kind == FaultKind::Restart && planned.voters() > 1;
         let whole_server = takes_all && 2 * voters >= planned.voters() && !is_rolling;
         let (mut turn, mut due) = (None, clock.now() + micros(self.lead_s()));
-        if !world.network.addresses.is_here(server) {
+        if self.cluster.ids.iter().all(|id| id.server != server) {
             ids.clear();
         } else if spec.replica == ReplicaChoice::Front {
             anyhow::ensure!(!fronts.is_empty(), "server:{} has no fronts", server + 1);
@@ -129,9 +129,8 @@ impl Faults {
             due = clock.now() + micros(self.lead_s());
         }
         if !takes_all && !ids.is_empty() && spec.replica != ReplicaChoice::Front {
-            let mut groups = 0..world.plan.groups.len() as GroupNumber;
-            let governed = || groups.find(|group| world.governance(*group).authority() == server);
-            let group = self.group(spec).or_else(governed).map(|group| world.group_id(group));
+            let group = self.group(spec).map(|group| world.group_id(group));
+            let group = group.or_else(|| world.governed_by(server));
             let writer = self.cluster.writer(server, group, duration(world.deadline())).await;
             let writer = writer.unwrap_or_else(|| {
                 world.recorder.note(format!(
@@ -145,9 +144,14 @@ impl Faults {
                 (writer + usize::from(spec.replica == ReplicaChoice::Other)) % planned.voters(),
             );
             // Beside an earlier fault, the next may be down already.
-            let is_down =
-                |id: &ReplicaId| self.cluster.ids.contains(id) && self.cluster.is_frozen(*id);
-            ids = Vec::from_iter(ids.into_iter().find(|id| !is_down(id)));
+            while let Some(&id) = ids.first()
+                && spec.overlaps
+                && id.replica != writer
+                && !self.cluster.is_serving(id).await
+            {
+                ids.remove(0);
+            }
+            ids.truncate(1);
         }
         let own = Vec::from_iter(ids.iter().copied().filter(|id| self.cluster.ids.contains(id)));
         clock.sleep_until(due).await;

@@ -14,7 +14,7 @@ use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::clock::duration;
-use super::member::{Member, Style};
+use super::member::Member;
 use super::raw::{self, Line};
 use super::{World, world::Governance};
 use crate::cluster::{Cluster, replicas};
@@ -78,7 +78,8 @@ async fn check_group(world: Arc<World>, group: GroupNumber) -> Vec<Owned> {
     let created = world.creators.lock().clone();
     unread.extend(created.into_iter().filter(|one| world.plan.stream(one.0).group == group));
 
-    let owner = Member::up_to_date(&world, (world.plan.members(group)[0], group), Style::Operator);
+    let owner =
+        Member::operator(&world, (world.plan.members(group)[0], group), world.final_net(group));
     let located = timeout(limit, world.retrying(|| owner.group.locate())).await;
     world.learn_chain(group, &owner.group);
     let governance = world.governance(group);
@@ -123,7 +124,8 @@ async fn signers(world: &World, group: GroupNumber, governance: &Governance) -> 
             replicas(&world.plan, *server).map(alone).collect()
         };
         for hint in hints {
-            let line = Line::new(world, owner, (group, tenure.number), &hint);
+            let line =
+                Line::over(world.final_net(group), world, owner, (group, tenure.number), &hint);
             let request = line.request(Operation::Open(Open::default()));
             let answer = match is_last {
                 true => line.send(&request).await,
@@ -148,8 +150,8 @@ async fn signers(world: &World, group: GroupNumber, governance: &Governance) -> 
 /// Reads all that the run added to a stream, and the last slot before that.
 async fn read(world: Arc<World>, (stream, owner): Owned, due: plan::Micros) -> Result<(), Owned> {
     let starting = world.starting_stream(stream);
-    let member =
-        Member::up_to_date(&world, (owner, world.plan.stream(stream).group), Style::Operator);
+    let group = world.plan.stream(stream).group;
+    let member = Member::operator(&world, (owner, group), world.final_net(group));
     let first = starting.length.saturating_sub(1);
     let mut pages = member.group.pages(
         world.stream_id(stream),

@@ -28,7 +28,7 @@ pub async fn hand_off_block(world: &Arc<World>, block: usize) {
                 return watch(&world, &planned, topic).await;
             }
             hand_off(&world, &planned).await;
-            let known = world.starting.chains[planned.group as usize].records().len();
+            let known = world.starting.chain(planned.group).records().len();
             let added = world.governance(planned.group).chain.records()[known..].to_vec();
             let ended: Ended = (world.clock.now(), added);
             world.news.publish(topic, &ended);
@@ -45,7 +45,7 @@ async fn hand_off(world: &Arc<World>, planned: &PlannedHandoff) {
     let owner = Member::up_to_date(world, (world.plan.members(group)[0], group), Style::Operator);
     let before = world.governance(group);
     let (from, requested) = (before.authority(), world.clock.now());
-    world.governance[group as usize].write().source = Some(from);
+    world.governance_of(group).write().source = Some(from);
     world.cues.give(spec.label.as_deref(), false, requested);
     let Some(to) = planned.targets.into_iter().find(|target| *target != from) else {
         return world
@@ -67,11 +67,11 @@ async fn hand_off(world: &Arc<World>, planned: &PlannedHandoff) {
 async fn watch(world: &Arc<World>, planned: &PlannedHandoff, topic: Topic) -> Micros {
     let (group, began) = (planned.group, world.clock.now());
     let from = world.governance(group).authority();
-    world.governance[group as usize].write().source = Some(from);
+    world.governance_of(group).write().source = Some(from);
     world.cues.give(world.plan.scenario.handoffs[planned.block].label.as_deref(), false, began);
     let word = world.patiently(began, world.news.wait_for::<Ended>(topic)).await.flatten();
     let Some((ended, records)) = word else { return world.clock.now() };
-    let chain = world.starting.chains[group as usize].clone().appended(&records);
+    let chain = Chain::clone(world.starting.chain(group)).appended(&records);
     world.adopt_chain(group, chain.ok().map(Arc::new));
     ended
 }
@@ -115,7 +115,7 @@ impl World {
     }
 
     fn adopt_chain(&self, number: GroupNumber, chain: Option<Arc<Chain>>) {
-        let governance = &mut *self.governance[number as usize].write();
+        let governance = &mut *self.governance_of(number).write();
         let longer = chain.filter(|chain| chain.records().len() > governance.chain.records().len());
         let Some(chain) = longer else { return };
         let servers = chain.tenures().iter().map(|tenure| self.keys.server_number(&tenure.server));

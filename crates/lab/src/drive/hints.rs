@@ -62,7 +62,7 @@ impl World {
         };
         let is_stranded = || {
             let known = group.chain().map_or(0, |chain| chain.current().number);
-            is_misled || known < self.governance[number as usize].read().chain.current().number
+            is_misled || known < self.governance_of(number).read().chain.current().number
         };
         // Boxed, since every write and every tail holds this future, and few get here.
         Box::pin(async move {

@@ -28,9 +28,8 @@ impl World {
         (tenure, hints): (u32, Vec<Hint>),
     ) -> InviteLink {
         let streams = [&self.plan.group(group).groupwide].into_iter().chain(circles);
-        let invites =
-            streams.map(|stream| (self.stream_id(*stream), self.keys.invite(*stream).clone()));
-        let last = self.governance[group as usize].read().chain.tenure(tenure).map(|it| it.record);
+        let invites = streams.map(|stream| (self.stream_id(*stream), self.keys.invite(*stream)));
+        let last = self.governance_of(group).read().chain.tenure(tenure).map(|it| it.record);
         InviteLink {
             pass: None,
             group: self.group_id(group),
@@ -44,7 +43,7 @@ impl World {
 
     /// The tenure and the hints of a link from `back` handoffs ago.
     pub fn locator(&self, group: GroupNumber, back: u32) -> (u32, Vec<Hint>) {
-        let governance = self.governance[group as usize].read();
+        let governance = self.governance_of(group).read();
         let tenure = governance.chain.current().number.saturating_sub(back);
         (tenure, self.link_hints(group, governance.servers[tenure as usize]))
     }
@@ -88,7 +87,7 @@ impl World {
                 let other = self.plan.groups.iter().map(|group| group.groupwide);
                 let other = other.take(2).find(|other| *other != self.plan.group(group).groupwide);
                 let elsewhere = || crate::keys::secret(self.plan.seed, "foreign invite", 0);
-                *secret = other.map_or_else(elsewhere, |other| self.keys.invite(other).clone());
+                *secret = other.map_or_else(elsewhere, |other| self.keys.invite(other));
             }
             None => {}
         }

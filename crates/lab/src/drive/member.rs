@@ -67,7 +67,7 @@ impl World {
         };
         let environment =
             Environment { net, clock: Arc::new(SystemClock), random: Arc::new(SystemRandom) };
-        Client::new(self.keys.user(user).clone(), environment, options)
+        Client::new(self.keys.user(user), environment, options)
     }
 
     /// What a member who is up to date has stored of a group, heads aside.
@@ -139,6 +139,22 @@ impl Member {
         let dial = Arc::new(SocketTap { world: world.clone(), dial, seen: seen.clone() });
         let dial = Arc::new(Settling { dial, settled: seen.settled.clone() });
         let net = HttpNet::new(NetOptions { dial: Some(dial), ..NetOptions::user() });
+        Self::over((Arc::new(net), seen), world, (user, number), style, open)
+    }
+
+    /// The lab in an owner's name, on connections that it shares with others.
+    pub fn operator(world: &Arc<World>, who: (UserNumber, GroupNumber), net: Arc<HttpNet>) -> Self {
+        let open = |client: &Client| client.restore(world.current_state(who.1));
+        Self::over((net, Arc::default()), world, who, Style::Operator, open)
+    }
+
+    fn over(
+        (net, seen): (Arc<HttpNet>, Arc<Seen>),
+        world: &Arc<World>,
+        (user, number): (UserNumber, GroupNumber),
+        style: Style,
+        open: impl FnOnce(&Client) -> Group,
+    ) -> Self {
         let shared = (style == Style::Cheap).then(|| world.shared_nets.next(world, user));
         let tap = Tap { world: world.clone(), net, shared, seen: seen.clone() };
         let group = open(&world.client(user, style, Arc::new(tap)));

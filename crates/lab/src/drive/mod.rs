@@ -40,6 +40,7 @@ pub use final_check::restart_unread;
 use futures::{StreamExt, stream};
 use mocks::Mocks;
 use schedule::Schedule;
+pub use standbys::name_standbys;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 pub use world::World;
@@ -57,7 +58,7 @@ const RESIDENTS_CONNECTING_MAX: usize = 64;
 /// Names the standbys, starts the mocks, reads what returning members will hold, and brings online the members
 /// who are online from the start.
 pub async fn prepare(world: &Arc<World>) -> anyhow::Result<()> {
-    standbys::name_all(world).await?;
+    name_standbys(world, |group| world.share.has_group(group)).await?;
     let mocks = Mocks::start(world).await?;
     world.mocks.get_or_init(|| mocks);
     let heads = returning::read_old_heads(world).await?;

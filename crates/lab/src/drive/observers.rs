@@ -11,9 +11,10 @@ use rand::seq::IndexedRandom;
 use super::World;
 use super::mask::mask;
 use super::raw::{self, Line, VALID_S};
-use crate::plan::{GroupNumber, SECOND, Sequence, StreamNumber, UserNumber, pair, sequence};
+use crate::plan::{GroupNumber, SECOND, Sequence, Step, StreamNumber, UserNumber, pair, sequence};
 use crate::record::Observation;
 use crate::scenario::{ProbeKind, Streams, Twin};
+use crate::setup::PRELUDE_ENTRIES;
 
 /// Observers are drawn from this many of a group's streams.
 const STREAMS_MAX: usize = 4;
@@ -121,7 +122,9 @@ impl Observer<'_> {
         let visible = visible[pick as usize % visible.len()];
         let (stream, starting) = (world.stream_id(visible), world.starting_stream(visible));
         let joined = |wanted: &dyn Fn(&UserNumber) -> bool| {
-            starting.joins().rfind(|join| wanted(&join.0)).map_or(0, |join| join.1)
+            let steps = world.plan.history(visible);
+            let is_wanted = |step: &Step| matches!(step, Step::Join(user) if wanted(user));
+            steps.iter().rposition(is_wanted).map_or(0, |step| step as u64 + PRELUDE_ENTRIES)
         };
         let forwards = |start| read(stream, Some(start), Window::From { start, count: PAGE_SLOTS });
         let secret = match kind {
@@ -155,7 +158,7 @@ impl Observer<'_> {
     /// A request that names a stream that the observer is not in.
     fn about(&self, stream: StreamId, way: u32) -> Request {
         let Line { world, user, tenure, .. } = self.line;
-        let (key, group) = (world.keys.user(user), world.group_id(self.line.group));
+        let (key, group) = (&world.keys.user(user), world.group_id(self.line.group));
         let deadline = world.clock.wall(world.clock.now()) + VALID_S;
         let entries = |content| {
             vec![Addressed {

@@ -104,7 +104,7 @@ async fn submit(
         RouteChoice::Direct => Request::Submit(submit.clone()),
         RouteChoice::Home => {
             let author = world.keys.user(writes[0].author);
-            Request::via_home(author, link.server(), Relayed::Submit(submit.clone()))
+            Request::via_home(&author, link.server(), Relayed::Submit(submit.clone()))
         }
     };
     let sent = world.clock.now();

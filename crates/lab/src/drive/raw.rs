@@ -39,7 +39,17 @@ impl<'a> Line<'a> {
         (group, tenure): (GroupNumber, u32),
         server: &Hint,
     ) -> Self {
-        let net: Arc<dyn Net> = Arc::new(world.net(world.plan.federation.home(user)));
+        let net = Arc::new(world.net(world.plan.federation.home(user)));
+        Self::over(net, world, user, (group, tenure), server)
+    }
+
+    pub fn over(
+        net: Arc<dyn Net>,
+        world: &'a World,
+        user: UserNumber,
+        (group, tenure): (GroupNumber, u32),
+        server: &Hint,
+    ) -> Self {
         Self {
             world,
             link: Link::new(server, net, Arc::new(SystemRandom)),
@@ -53,11 +63,8 @@ impl<'a> Line<'a> {
     pub fn request(&self, operation: Operation) -> Request {
         let (world, key) = (self.world, self.world.keys.user(self.user));
         let secret = rand::random();
-        let record = world.governance[self.group as usize]
-            .read()
-            .chain
-            .tenure(self.tenure)
-            .map(|it| it.record);
+        let record =
+            world.governance_of(self.group).read().chain.tenure(self.tenure).map(|it| it.record);
         let ask = key.sign(Ask {
             group: world.group_id(self.group),
             tenure: self.tenure,
@@ -70,7 +77,7 @@ impl<'a> Line<'a> {
             certificate: None,
             extensions: <_>::default(),
         });
-        Request::for_ask(key, ask, secret)
+        Request::for_ask(&key, ask, secret)
     }
 
     pub async fn send_once(&self, request: &Request) -> Result<(Bytes, Frames), CallError> {

@@ -109,7 +109,7 @@ fn last_synced(
     }));
     let tenure = heads.iter().map(|(_, tenure)| *tenure).max().unwrap_or(0) as usize;
     let hints = world.link_hints(group, world.plan.group(group).tenures[tenure]);
-    let whole = &world.starting.chains[group as usize];
+    let whole = world.starting.chain(group);
     let stored = || {
         let chain = Chain::verify(whole.group(), &whole.records()[..=tenure]).ok()?;
         let mut state = GroupState::from_chain(chain, &hints);

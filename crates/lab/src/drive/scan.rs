@@ -6,7 +6,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::plan::{StreamNumber, TAG_BYTES};
 
 const WORD_BYTES: usize = 8;
-const FILTER_BITS: u32 = 20;
+const FILTER_BITS: u32 = 23;
 
 type Mark = [u8; TAG_BYTES];
 

@@ -19,10 +19,13 @@ const GROUPS_AT_ONCE: usize = 16;
 /// A first copy that takes longer is taken to be stuck.
 const COPY_LIMIT: Micros = 3600 * SECOND;
 
-/// Has the owner of each of this machine's groups name its standby, and sign a rescue ahead once that has caught up.
-pub async fn name_all(world: &Arc<World>) -> anyhow::Result<()> {
-    let groups =
-        (0..world.plan.groups.len() as GroupNumber).filter(|it| world.share.has_group(*it));
+/// Has the owner of each `wanted` group name its standby, and sign a rescue ahead once that has
+/// caught up. Repeating it copies nothing.
+pub async fn name_standbys(
+    world: &Arc<World>,
+    wanted: impl Fn(GroupNumber) -> bool,
+) -> anyhow::Result<()> {
+    let groups = (0..world.plan.groups.len() as GroupNumber).filter(|it| wanted(*it));
     let all =
         stream::iter(groups).map(Ok).try_for_each_concurrent(GROUPS_AT_ONCE, |it| name(world, it));
     let named = timeout(duration(COPY_LIMIT), all).await.context("a standby did not catch up")?;

@@ -97,7 +97,7 @@ impl Dial for SocketTap {
 /// A client's own connections.
 pub struct Tap {
     pub world: Arc<World>,
-    pub net: HttpNet,
+    pub net: Arc<HttpNet>,
     /// For a cheap client: what carries its calls to its home instead.
     pub shared: Option<super::cheap::SharedNet>,
     pub seen: Arc<Seen>,

@@ -72,7 +72,8 @@ pub struct World {
     /// By group, once a link to it has been made.
     pub link_homes: Vec<OnceLock<Vec<ServerNumber>>>,
     pub shared_nets: super::cheap::SharedNets,
-    pub governance: Vec<RwLock<Governance>>,
+    /// By group, if that concerns this process.
+    governance: Vec<Option<RwLock<Governance>>>,
     /// The owner of each circle made in the run.
     pub creators: Mutex<FxHashMap<StreamNumber, UserNumber>>,
     /// What the drain waits for.
@@ -87,6 +88,7 @@ pub struct World {
     pub outage_ended: AtomicI64,
     /// For each stream, one more than the highest position that was acknowledged here.
     saved: Vec<AtomicU64>,
+    final_nets: Vec<OnceLock<Arc<HttpNet>>>,
     stream_ids: Vec<OnceLock<StreamId>>,
     stream_numbers: FxHashMap<StreamId, StreamNumber>,
     created: RwLock<FxHashMap<StreamId, StreamNumber>>,
@@ -103,26 +105,26 @@ impl World {
         let mut marks =
             Marks::new(plan.streams.iter().any(|stream| stream.kind == StreamKind::Created));
         for (stream, id) in (0..).zip(&starting.stream_ids) {
-            if !matches!(plan.stream(stream).kind, StreamKind::Groupwide | StreamKind::Channel) {
+            let StreamPlan { kind, group, .. } = *plan.stream(stream);
+            let is_circle = !matches!(kind, StreamKind::Groupwide | StreamKind::Channel);
+            if is_circle && starting.chains[group as usize].is_some() {
                 marks.insert(&plan.content_tag(stream), stream);
                 marks.insert(plan.stream_name(stream).as_bytes(), stream);
                 id.iter().for_each(|id| marks.insert(&id.0, stream));
             }
         }
         let governance = plan.groups.iter().zip(&starting.chains).map(|(group, chain)| {
-            RwLock::new(Governance {
-                chain: Arc::new(chain.clone()),
-                servers: group.tenures.clone(),
-                source: None,
-            })
+            let chain = chain.clone()?;
+            Some(RwLock::new(Governance { chain, servers: group.tenures.clone(), source: None }))
         });
+        keys.expect(share.named_users(&plan));
         let card = |server| setup::card(&plan, &keys, &network.addresses, server);
         let ids = &starting.stream_ids;
         Self {
             cards: (0..plan.federation.servers.len()).map(card).collect(),
             clock: RunClock::default(),
             recorder: Recorder::default(),
-            crowds: Crowds::new(&plan),
+            crowds: Crowds::new(&plan, starting.chains.iter().map(Option::is_some)),
             cues: Cues::default(),
             marks: Arc::new(marks),
             shared_check: Arc::new(SharedAuthorCheck::new(SHARED_SIGNATURES)),
@@ -148,6 +150,7 @@ impl World {
                 .filter_map(|(id, number)| Some(((*id)?, number)))
                 .collect(),
             created: RwLock::default(),
+            final_nets: vec![OnceLock::new(); plan.federation.servers.len()],
             plan,
             share,
             keys,
@@ -161,7 +164,7 @@ impl World {
     }
 
     pub fn group_id(&self, group: GroupNumber) -> GroupId {
-        self.starting.chains[group as usize].group()
+        self.starting.chain(group).group()
     }
 
     /// Zero for a circle that has not been created yet.
@@ -189,7 +192,22 @@ impl World {
     }
 
     pub fn governance(&self, group: GroupNumber) -> Governance {
-        self.governance[group as usize].read().clone()
+        self.governance_of(group).read().clone()
+    }
+
+    pub fn governance_of(&self, group: GroupNumber) -> &RwLock<Governance> {
+        self.governance[group as usize].as_ref().expect("the share says which groups concern it")
+    }
+
+    /// The first group that `server` governs. One that does not concern this process never moves.
+    pub fn governed_by(&self, server: ServerNumber) -> Option<GroupId> {
+        let authority = |group: GroupNumber| match &self.governance[group as usize] {
+            Some(governance) => Some(governance.read().authority()),
+            None => self.plan.group(group).tenures.last().copied(),
+        };
+        let group =
+            (0..self.governance.len() as GroupNumber).find(|it| authority(*it) == Some(server))?;
+        Some(self.keys.chain(&self.plan, group).ok()?.group())
     }
 
     pub fn note_saved(&self, stream: StreamNumber, (position, index): (u64, u64)) {
@@ -209,6 +227,12 @@ impl World {
             dial: Some(self.network.dialer(home, None)),
             ..NetOptions::user()
         })
+    }
+
+    /// The final reading's connections to a group's authority, which may govern thousands.
+    pub fn final_net(&self, group: GroupNumber) -> Arc<HttpNet> {
+        let server = self.governance_of(group).read().authority();
+        self.final_nets[server].get_or_init(|| Arc::new(self.net(server))).clone()
     }
 
     pub fn deadline(&self) -> Micros {

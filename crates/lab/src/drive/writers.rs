@@ -81,7 +81,7 @@ impl World {
         scheduled: Micros,
     ) -> Prepared {
         let group = self.group_id(self.plan.stream(author.stream).group);
-        let (key, deadline) = (self.keys.user(author.user), self.clock.wall(scheduled) + VALID_S);
+        let (key, deadline) = (&self.keys.user(author.user), self.clock.wall(scheduled) + VALID_S);
         let entry = Entry::sign(
             key,
             group,

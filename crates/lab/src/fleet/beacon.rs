@@ -7,6 +7,7 @@
 use std::collections::HashSet;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
@@ -14,6 +15,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::clock::{Reading, SharedClock, machine_origin};
+use crate::cluster::process::Process;
 use crate::news::{Item, News};
 use crate::plan::{MILLISECOND, Micros, SECOND};
 
@@ -304,9 +306,16 @@ impl Beacon {
         (error, known.longest_round_trip, known.given_up.clone())
     }
 
-    /// Tells all not to wait for one that has ended without a word.
-    pub fn note_death(&self, index: usize) {
-        self.known.lock().stages[index] = Stage::Failed;
+    /// Tells all not to wait for the process at `index`, should it end without a word. The thread
+    /// ends with it, and says whether that ended well.
+    pub fn mind(self: Arc<Self>, index: usize, process: Process) -> JoinHandle<bool> {
+        std::thread::spawn(move || {
+            let is_done = process.wait().is_ok_and(|status| status.success());
+            if !is_done {
+                self.known.lock().stages[index] = Stage::Failed;
+            }
+            is_done
+        })
     }
 
     /// Tells the others how this machine ended, for as long as they may need to hear it.

@@ -47,7 +47,7 @@ struct Process {
 impl Busiest {
     pub fn new(parts: &[Part]) -> Self {
         let measured = || parts.iter().filter(|part| !part.measured.is_zero());
-        let mut machines = Vec::from_iter(measured().unique_by(|part| part.machine).map(machine));
+        let mut machines = Vec::from_iter(measured().unique_by(|part| part.machine()).map(machine));
         machines.sort_by(|left, right| right.mean_percent.total_cmp(&left.mean_percent));
         let mut processes = Vec::from_iter(measured().flat_map(processes));
         processes.sort_by(|left, right| right.cores_used.total_cmp(&left.cores_used));
@@ -58,7 +58,7 @@ impl Busiest {
 fn machine(part: &Part) -> Machine {
     let names = processes(part).map(|process| process.name);
     Machine {
-        machine: part.machine,
+        machine: part.machine(),
         cores: part.cores,
         replicas: names.filter(|name| name != LAB).collect(),
         plays_clients: part.plays_clients(part.index),
@@ -73,7 +73,7 @@ fn machine(part: &Part) -> Machine {
 fn processes(part: &Part) -> impl Iterator<Item = Process> {
     let process = |name, cpu: Micros, peak_rss_bytes| Process {
         name,
-        machine: part.machine,
+        machine: part.machine(),
         machine_cores: part.cores,
         cores_used: cpu as f64 / part.measured.as_micros() as f64,
         peak_rss_mib: peak_rss_bytes as f64 / MIB,

@@ -1,10 +1,11 @@
-//! The list of hosts: one a line, as `ADDRESS CORES [site=NAME] [clients | by-hand]`.
+//! The list of hosts: one a line, as `ADDRESS CORES [site=NAME] [processes=N] [clients | by-hand]`.
 
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
 
+use super::processes::PROCESSES_MAX;
 use crate::scenario::Scenario;
 
 const HOSTS_MAX: usize = 10_000;
@@ -21,6 +22,8 @@ pub struct Host {
     pub by_hand: bool,
     /// In a site that has such hosts, they play all the clients, and the others run the servers.
     pub for_clients: bool,
+    /// How many play its clients. By default, as many as their sockets need.
+    pub processes: Option<usize>,
 }
 
 pub fn load(path: &Path, scenario: &Scenario) -> anyhow::Result<Vec<Host>> {
@@ -49,18 +52,24 @@ fn parse_host(words: &[&str], scenario: &Scenario) -> anyhow::Result<Host> {
     let cores = cores.with_context(|| format!("{:?} is not a number of cores", words[1]))?;
     let sites = scenario.network.as_ref().map_or(&[][..], |network| &network.sites);
     let (mut site, mut by_hand, mut for_clients) = (sites.is_empty().then_some(0), false, false);
+    let mut processes = None;
     for option in options {
+        if let Some(count) = option.strip_prefix("processes=") {
+            processes = count.parse().ok().filter(|it| (1..=PROCESSES_MAX).contains(it));
+            ensure!(processes.is_some(), "processes must be from 1 to {PROCESSES_MAX}");
+            continue;
+        }
         match option.strip_prefix("site=") {
             // A list made for one scenario's sites also serves a scenario that has none.
             Some(name) => site = site.or(sites.iter().position(|site| site.name == name)),
             None if *option == "by-hand" => by_hand = true,
             None if *option == "clients" => for_clients = true,
-            None => bail!("{option:?} is not site=NAME, clients or by-hand"),
+            None => bail!("{option:?} is not site=NAME, processes=N, clients or by-hand"),
         }
     }
     let site = site.context("site=NAME must name one of the scenario's sites")?;
     let found = (*name, 0).to_socket_addrs().with_context(|| format!("cannot find {name:?}"))?;
     let address = found.filter(SocketAddr::is_ipv4).min();
     let address = address.with_context(|| format!("{name:?} has no IPv4 address"))?.ip();
-    Ok(Host { address, cores, site, by_hand, for_clients })
+    Ok(Host { address, cores, site, by_hand, for_clients, processes })
 }

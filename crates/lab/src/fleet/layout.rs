@@ -5,26 +5,41 @@ use std::collections::{BTreeSet, HashMap};
 use std::net::SocketAddr;
 
 use anyhow::{Context, ensure};
+use itertools::Itertools;
 use rand::seq::SliceRandom;
 
 use super::hosts::Host;
+use super::processes::{PROCESSES_MAX, client_sockets};
 use crate::cluster::replicas;
 use crate::network::{ReplicaId, Spread};
 use crate::plan::{GroupNumber, Plan, Share, UserNumber, UserRanges, sequence};
 
 const PORTS_PER_REPLICA: usize = 3;
+/// What a process has for its clients, if it may open 20,000 files.
+const SOCKETS: usize = 18_000;
 /// A site keeps at least this many machines for its other servers, and as many again for clients,
 /// before it stops running both on the same ones.
 const SERVER_HOSTS_MIN: usize = 3;
 /// An idle process costs about as much as this share of all users does.
 const IDLE_LOAD: f64 = 1e-3;
 
+/// What a process costs, as a share of all users.
+fn load(plan: &Plan, id: ReplicaId) -> f64 {
+    let planned = &plan.federation.servers[id.server];
+    let users = planned.users.len() as f64 / f64::from(plan.federation.users().max(1));
+    // However many fronts there are, one replica relays each group, and any may be that one.
+    let sharers = if id.front().is_some() { planned.fronts } else { planned.replicas() };
+    IDLE_LOAD + users / sharers as f64
+}
+
 /// Everyone's share. It depends on nothing but the plan and the list of hosts.
 pub struct Layout {
     pub hosts: Vec<Host>,
     /// By host.
     pub replicas: Vec<Vec<ReplicaId>>,
-    /// The hosts that play clients, each with its users. They are
+    /// The host of each of the lab's processes. Each host's first has the host's own number.
+    pub machines: Vec<usize>,
+    /// The processes that play clients, each with its users. They are
     /// shuffled, since the first few get the pagers.
     players: Vec<(usize, UserRanges)>,
 }
@@ -33,7 +48,8 @@ impl Layout {
     pub fn new(plan: &Plan, hosts: Vec<Host>) -> anyhow::Result<Self> {
         let limit = plan.scenario.max_machines.map_or(usize::MAX, |limit| limit as usize);
         ensure!(hosts.len() <= limit, "the scenario allows only {limit} machines");
-        let mut layout = Self { replicas: vec![Vec::new(); hosts.len()], hosts, players: vec![] };
+        let (replicas, machines) = (vec![Vec::new(); hosts.len()], (0..hosts.len()).collect());
+        let mut layout = Self { replicas, machines, hosts, players: vec![] };
         let sites = plan.scenario.network.as_ref().map_or(&[][..], |network| &network.sites);
         for site in 0..sites.len().max(1) {
             let name = sites.get(site).map_or("the list", |site| &site.name);
@@ -51,7 +67,9 @@ impl Layout {
         let fronts = |server| ReplicaId::fronts(plan, server).filter(is_here);
         let servers =
             servers.filter(|(it, _)| replicas(plan, *it).chain(fronts(*it)).next().is_some());
-        let (named, mut others): (Vec<_>, Vec<_>) = servers.partition(|(_, server)| server.named);
+        let principals = plan.principals();
+        let (named, mut others): (Vec<_>, Vec<_>) =
+            servers.partition(|it| principals.contains(&it.0));
         let mut free =
             Vec::from_iter((0..self.hosts.len()).filter(|h| self.hosts[*h].site == site));
         free.sort_by_key(|host| {
@@ -63,7 +81,8 @@ impl Layout {
         let fronts = Vec::from_iter(servers.flat_map(fronts));
         let spare = others.iter().map(|(server, _)| replicas(plan, *server).count()).max();
         let has_users = plan.federation.servers.iter().any(|server| server.site == site);
-        let spare = spare.unwrap_or(has_users.into());
+        let marked = free.iter().filter(|host| self.hosts[**host].for_clients).count();
+        let spare = spare.unwrap_or((has_users || !fronts.is_empty()).into()) + marked;
         if free.len() >= wanted.len() + spare {
             free[..wanted.len()].sort_unstable();
             let alone = free.drain(..wanted.len()).zip(wanted);
@@ -84,7 +103,8 @@ impl Layout {
             self.divide_users(plan, site, Vec::from_iter(players))?;
         }
         let mut loads = vec![0.0; self.hosts.len()];
-        let mut ids = fronts.into_iter().chain(others.iter().flat_map(|one| replicas(plan, one.0)));
+        let ids = fronts.into_iter().chain(others.iter().flat_map(|one| replicas(plan, one.0)));
+        let mut ids = ids.sorted_by(|a, b| load(plan, *b).total_cmp(&load(plan, *a)));
         ids.try_for_each(|id| self.place(plan, id, for_servers, &mut loads))
     }
 
@@ -95,32 +115,65 @@ impl Layout {
         ensure!(!hosts.is_empty(), "none is left for clients");
         let mut actors = Vec::from_iter(plan.actors().filter(|user| plan.site_of(*user) == site));
         actors.sort_unstable();
-        let mut players = Vec::from_iter(hosts.iter().map(|host| (*host, UserRanges::default())));
-        let all: usize = hosts.iter().map(|host| self.hosts[*host].cores as usize).sum();
+        let sockets = client_sockets(plan) * actors.len() / plan.actors().count();
+        let mut players = self.seat(&hosts, sockets);
+        let all: usize = players.iter().map(|(_, weight, _)| weight).sum();
         let homes = plan.federation.servers.iter().filter(|server| server.site == site);
         let ends = homes.map(|home| home.users.end).take(UserRanges::default().len() - 1);
         let mut start = 0;
         for (tier, end) in ends.chain([UserNumber::MAX]).enumerate() {
             let [first, after] = [start, end].map(|user| actors.partition_point(|one| *one < user));
-            let cut = |cores: usize| {
-                let user = actors[first..after].get(cores * (after - first) / all);
-                if cores == 0 { start } else { user.copied().unwrap_or(end) }
+            let cut = |weight: usize| {
+                let user = actors[first..after].get(weight * (after - first) / all);
+                if weight == 0 { start } else { user.copied().unwrap_or(end) }
             };
-            let mut cores = 0;
-            for (host, ranges) in &mut players {
-                let before = cores;
-                cores += self.hosts[*host].cores as usize;
-                ranges[tier] = (cut(before), cut(cores));
+            let mut before = 0;
+            for (_, weight, ranges) in &mut players {
+                ranges[tier] = (cut(before), cut(before + *weight));
+                before += *weight;
             }
             start = end;
         }
-        self.players.extend(players);
+        self.players.extend(players.into_iter().map(|(process, _, ranges)| (process, ranges)));
         Ok(())
     }
 
-    /// Gives a process to the host that it leaves with the least load for each core. Fronts come
-    /// first, and then servers by size, so the busiest get the large machines. Only a server's
-    /// replicas must be apart.
+    /// Gives `hosts` enough processes for `sockets`, which they divide by their cores. Returns each
+    /// process with its weight, and no users yet.
+    fn seat(&mut self, hosts: &[usize], sockets: usize) -> Vec<(usize, usize, UserRanges)> {
+        let all: usize = hosts.iter().map(|host| self.hosts[*host].cores as usize).sum();
+        let mut seats = Vec::new();
+        for &host in hosts {
+            let (cores, first) = (self.hosts[host].cores as usize, self.machines.len());
+            let needed = (sockets * cores / all).div_ceil(SOCKETS).clamp(1, PROCESSES_MAX);
+            let count = self.hosts[host].processes.unwrap_or(needed);
+            self.machines.resize(first + count - 1, host);
+            let processes = [host].into_iter().chain(first..self.machines.len());
+            seats.extend(processes.map(|it| (it, cores * PROCESSES_MAX / count, <_>::default())));
+        }
+        seats
+    }
+
+    /// A host's processes, in order.
+    pub fn processes(&self, host: usize) -> Vec<usize> {
+        self.machines.iter().positions(|machine| *machine == host).collect()
+    }
+
+    /// Each process's beacon. Those of one host have the UDP ports from `first_port` on.
+    pub fn beacons(&self, first_port: u16) -> anyhow::Result<Vec<SocketAddr>> {
+        let mut taken = vec![0; self.hosts.len()];
+        let beacon = |&host: &usize| {
+            let port = first_port.checked_add(taken[host]);
+            let port =
+                port.with_context(|| format!("the ports from {first_port} on are too few"))?;
+            taken[host] += 1;
+            Ok(SocketAddr::new(self.hosts[host].address, port))
+        };
+        self.machines.iter().map(beacon).collect()
+    }
+
+    /// Gives a process to the host that it leaves with the least load for each core. The busiest
+    /// come first, and so get the large machines. Only a server's replicas must be apart.
     fn place(
         &mut self,
         plan: &Plan,
@@ -128,10 +181,7 @@ impl Layout {
         candidates: &[usize],
         loads: &mut [f64],
     ) -> anyhow::Result<()> {
-        let planned = &plan.federation.servers[id.server];
-        let users = planned.users.len() as f64 / f64::from(plan.federation.users().max(1));
-        let sharers = planned.fronts + if id.front().is_some() { 0 } else { planned.replicas() };
-        let load = IDLE_LOAD + users / sharers as f64;
+        let load = load(plan, id);
         let after = |host: &usize| (loads[*host] + load) / f64::from(self.hosts[*host].cores);
         let is_fellow =
             |it: &ReplicaId| it.server == id.server && it.front().or(id.front()).is_none();
@@ -144,23 +194,23 @@ impl Layout {
         Ok(())
     }
 
-    /// The clients that a host plays.
-    pub fn share(&self, host: usize) -> Share {
+    /// The clients that a process plays.
+    pub fn share(&self, process: usize) -> Share {
         let mut players = (0..).zip(&self.players);
-        players.find(|one| one.1.0 == host).map_or(Share::NOTHING, |(index, (_, ranges))| {
-            let site = Some((self.hosts[host].site, *ranges));
+        players.find(|one| one.1.0 == process).map_or(Share::NOTHING, |(index, (_, ranges))| {
+            let site = Some((self.hosts[self.machines[process]].site, *ranges));
             Share { index, count: self.players.len() as u32, site, owns_all: None }
         })
     }
 
-    pub fn plays_clients(&self, host: usize) -> bool {
-        self.players.iter().any(|player| player.0 == host)
+    pub fn plays_clients(&self, process: usize) -> bool {
+        self.players.iter().any(|player| player.0 == process)
     }
 
-    /// The hosts that one will call. A server may call any other. Clients call their homes, and at
+    /// The hosts that a process will call. A server may call any other. Clients call their homes, and at
     /// the end the servers of the groups that they read back.
-    pub fn neighbours(&self, plan: &Plan, host: usize) -> Vec<usize> {
-        let share = self.share(host);
+    pub fn neighbours(&self, plan: &Plan, process: usize) -> Vec<usize> {
+        let (share, host) = (self.share(process), self.machines[process]);
         let users = plan.actors().filter(|user| share.has_user(plan, *user));
         let mut called = BTreeSet::from_iter(users.map(|user| plan.federation.home(user)));
         let groups = (0..plan.groups.len() as GroupNumber).filter(|group| share.has_group(*group));
@@ -280,6 +330,27 @@ mod tests {
         let fronts =
             layout.replicas.iter().map(|ids| ids.iter().filter_map(|id| id.front()).count());
         assert_eq!((fronts.clone().sum(), fronts.max()), (13, Some(1)));
+    }
+
+    #[test]
+    fn a_machine_with_more_clients_than_sockets_divides_them_among_processes() {
+        let text = include_str!("../../../../scenarios/full-house.toml");
+        let scenario = Scenario::parse(text).unwrap();
+        let line = |host: usize| {
+            let (site, role) = (["east", "west"][host % 2], if host < 30 { "" } else { "clients" });
+            format!("192.0.2.{} 8 site={site} {role}\n", host + 1)
+        };
+        let hosts = hosts::parse(&String::from_iter((0..40).map(line)), &scenario).unwrap();
+        let plan = Plan::new(&scenario, scenario.seed, false);
+        let layout = Layout::new(&plan, hosts).unwrap();
+        let online = &plan.group(0).online;
+        let played = layout.players.iter().map(|(process, _)| {
+            let share = layout.share(*process);
+            online.iter().filter(|user| share.has_user(&plan, **user)).count()
+        });
+        assert!(played.clone().all(|count| count < SOCKETS / 3));
+        assert_eq!(played.sum::<usize>(), online.len());
+        assert!(layout.beacons(7_400).unwrap().iter().all_unique());
     }
 
     #[test]

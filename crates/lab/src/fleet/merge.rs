@@ -20,9 +20,10 @@ use super::tables;
 use super::watch::Outage;
 use crate::keys::{Keys, Users};
 use crate::plan::{MILLISECOND, Micros, Plan, SECOND};
-use crate::record::{Fault, Record, StartingStream};
+use crate::record::{Fault, Record};
 use crate::report::{self, Report};
-use crate::scenario::Scenario;
+use crate::scenario::{ReplicaChoice, Scenario};
+use crate::setup::Origin;
 
 #[derive(Args)]
 pub struct MergeArguments {
@@ -89,13 +90,17 @@ pub fn merge(arguments: &MergeArguments) -> anyhow::Result<u8> {
         records.par_iter().map(load).collect::<anyhow::Result<Vec<_>>>()?.into_iter().unzip();
     parts.sort_by_key(|part| part.index);
     let plan = Plan::new(&scenario, parts[0].seed, false);
+    let machines = &parts[0].machines;
+    let count = machines.iter().max().map_or(0, |last| last + 1);
+    ensure!(lost.iter().all(|machine| *machine < count), "there were only {count} machines");
+    let lost = &Vec::from_iter(machines.iter().positions(|machine| lost.contains(machine)));
     check_whole(&plan, &parts, lost)?;
-    let failed = |part: &Part| Some(format!("machine {}: {}", part.index, part.void.as_ref()?));
+    let failed = |part: &Part| Some(format!("machine {}: {}", part.machine(), part.void.as_ref()?));
     // The machine that failed by itself says why. The others only name it.
     let cause = parts.iter().filter_map(failed).min_by_key(|why| why.ends_with("has failed"));
     let mut merged = match cause {
         Some(reason) => Merged::void(&scenario, plan.seed, reason),
-        None => Merged::new(plan.into(), parts, lost),
+        None => Merged::new(plan.into(), parts, lost)?,
     };
     merged.report.notes.extend_from_slice(notes);
     merged.report.add_figure("records_mib", sizes.iter().sum::<usize>() as f64 / MIB, None);
@@ -134,14 +139,17 @@ fn write_file(path: &Option<PathBuf>, text: impl FnOnce() -> String) -> anyhow::
 
 /// A record that is left out would take its violations with it.
 fn check_whole(plan: &Plan, parts: &[Part], lost: &[usize]) -> anyhow::Result<()> {
-    let (Part { run, plan_digest, .. }, machines) = (&parts[0], parts[0].players.len());
+    let Part { run, plan_digest, machines, .. } = &parts[0];
     ensure!(*plan_digest == super::plan_digest(plan), "the records are of another scenario");
     ensure!(parts.iter().all(|part| part.run == *run), "the records are of different runs");
-    ensure!(lost.iter().all(|index| *index < machines), "there were only {machines} machines");
-    for index in 0..machines {
+    for (index, machine) in machines.iter().enumerate() {
         let count = parts.iter().filter(|part| part.index == index).count();
         let wanted = usize::from(!lost.contains(&index));
-        ensure!(count == wanted, "there are {count} records of machine {index}, not {wanted}");
+        let whose = if index == *machine { "" } else { "a further process of " };
+        ensure!(
+            count == wanted,
+            "there are {count} records of {whose}machine {machine}, not {wanted}"
+        );
     }
     Ok(())
 }
@@ -154,14 +162,14 @@ impl Merged {
     }
 
     /// Judges the records of all but the `lost`.
-    pub fn new(plan: Arc<Plan>, parts: Vec<Part>, lost: &[usize]) -> Self {
+    pub fn new(plan: Arc<Plan>, parts: Vec<Part>, lost: &[usize]) -> anyhow::Result<Self> {
         // The gates compare only clients' times. Two clocks may be off in opposite directions.
         let players = || parts.iter().filter(|part| part.plays_clients(part.index));
         let skew = 2 * players().map(|part| part.clock_error).max().unwrap_or(0);
         let round_trip = parts.iter().map(|part| part.longest_round_trip).max().unwrap_or(0);
         let setup = parts.iter().map(|part| part.setup).max().unwrap_or_default();
         let machines =
-            Vec::from_iter(parts.iter().unique_by(|part| part.machine).map(|it| it.cores));
+            Vec::from_iter(parts.iter().unique_by(|part| part.machine()).map(|it| it.cores));
         let clients_cpu = players().map(|part| part.lab_cpu - part.relay_cpu).sum::<Micros>();
         let relays_cpu = parts.iter().map(|part| part.relay_cpu).sum::<Micros>();
         let outages = Vec::from_iter(parts.iter().flat_map(|part| part.outages.clone()));
@@ -169,17 +177,19 @@ impl Merged {
         let mut record = absences(&plan, &parts, lost);
         record.answers.skew = skew;
         record.notes.extend(outages.iter().map(describe));
-        let mut starting = vec![StartingStream::default(); plan.streams.len()];
+        let (mut ids, keys) = (vec![Vec::new(); plan.streams.len()], Keys::new(&plan));
+        let origin = Origin { plan: &plan, keys: &keys, epoch: parts[0].epoch };
         for part in parts {
             record.merge(part.record);
-            part.starting.into_iter().for_each(|(stream, one)| starting[stream as usize] = one);
+            part.starting_ids.into_iter().for_each(|(stream, own)| ids[stream as usize] = own);
         }
+        let starting = origin.accounts(&ids)?;
         record.notes.sort();
         record.notes.dedup();
         restore_entries(&mut record, &starting);
-        let misfired = merge_faults(&mut record.faults).err();
+        let misfired = merge_faults(&plan.scenario, &mut record.faults).err();
         let lost = crate::check::rescues::apply(&plan, &starting, &mut record);
-        let mut report = Report::new(&plan, &Users(&plan, &Keys::new(&plan)), &starting, &record);
+        let mut report = Report::new(&plan, &Users(&plan, &keys), &starting, &record);
         report.void = report.void.or(misfired);
         if let Some(lost) = lost {
             let budget = plan.scenario.budget.get("rescue_lost_ms").copied();
@@ -203,7 +213,7 @@ impl Merged {
             value.into_iter().for_each(|value| report.add_figure(key, value, None));
         }
         let course = course(&plan, &record);
-        Self { report, busiest, course, played: Some(Played { plan, record, outages }) }
+        Ok(Self { report, busiest, course, played: Some(Played { plan, record, outages }) })
     }
 
     /// Adds run A of a twin scenario to this, its run B.
@@ -231,22 +241,26 @@ fn absences(plan: &Plan, parts: &[Part], lost: &[usize]) -> Record {
     if absent.is_empty() {
         return Record::default();
     }
-    let plays = |machine: &usize| parts[0].plays_clients(*machine);
+    // On one machine, each process goes by its own number.
+    let machine = |process: &usize| *parts[0].machines.get(*process).unwrap_or(process);
+    let name =
+        |processes: &[usize]| name_machines(&processes.iter().map(machine).unique().collect_vec());
+    let plays = |process: &usize| parts[0].plays_clients(*process);
     let players = Vec::from_iter(absent.iter().copied().filter(plays));
     let faults = || parts.iter().flat_map(|part| &part.record.faults);
     let unseen = (0..plan.scenario.faults.len()).find(|at| faults().all(|one| one.block != *at));
     let void = match players[..] {
         [] => unseen.map(|block| format!("no machine that is left made fault {}", block + 1)),
-        _ => Some(format!("the clients of {} did not finish in time", name_machines(&players))),
+        _ => Some(format!("the clients of {} did not finish in time", name(&players))),
     };
-    let notes = vec![format!("lost or left behind: {}", name_machines(&absent))];
+    let notes = vec![format!("lost or left behind: {}", name(&absent))];
     let mut record = Record { void, notes, ..Record::default() };
     record.answers.is_partial = lost.iter().any(plays);
     record
 }
 
 /// Each machine that struck a replica has recorded the fault. This leaves one record of each.
-fn merge_faults(faults: &mut Vec<Fault>) -> Result<(), String> {
+fn merge_faults(scenario: &Scenario, faults: &mut Vec<Fault>) -> Result<(), String> {
     let (mut merged, mut outcome) = (BTreeMap::new(), Ok(()));
     for fault in faults.drain(..) {
         let later = |one: Option<Micros>, other: Option<Micros>| Some(one?.max(other?));
@@ -254,7 +268,7 @@ fn merge_faults(faults: &mut Vec<Fault>) -> Result<(), String> {
             known.began = known.began.min(fault.began);
             known.ended = later(known.ended, fault.ended);
             known.recovered = later(known.recovered, fault.recovered);
-            if !fault.whole_server {
+            if !fault.whole_server && scenario.faults[fault.block].replica != ReplicaChoice::All {
                 outcome = Err(format!("fault {} struck two replicas, not one", fault.block + 1));
             }
         };

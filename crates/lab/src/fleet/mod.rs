@@ -6,6 +6,7 @@
 //! | `run`, `processes` | Start the processes of one machine, and say how many |
 //! | `share`, `hosts` | Start one machine of many, from their list |
 //! | `layout` | Says which machine runs which replicas and plays which clients |
+//! | `overview` | Prints that, before any machine is rented |
 //! | `beacon`, `clock` | Spread the time, and how far each has come |
 //! | `player` | One process's part, from setup to its record |
 //! | `watch`, `load` | What it keeps up meanwhile, and what the machine uses |
@@ -23,6 +24,7 @@ mod hosts;
 mod layout;
 mod load;
 mod merge;
+mod overview;
 mod part;
 mod player;
 mod processes;
@@ -32,8 +34,9 @@ mod tables;
 mod watch;
 
 pub use merge::{MergeArguments, Outputs, merge};
+pub use overview::{LayoutArguments, show_layout};
 pub use run::{RunArguments, Seat, assist, run};
-pub use share::{ShareArguments, share};
+pub use share::{ShareArguments, records_of, share};
 
 use crate::plan::{Plan, derive};
 use crate::record::long_digest;

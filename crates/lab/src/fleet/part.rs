@@ -14,9 +14,9 @@ use super::columns::{Columns, compress, expand};
 use super::load::Load;
 use super::watch::Outage;
 use crate::plan::{Micros, StreamNumber};
-use crate::record::{Answer, Delivery, Expect, Record, Run, Slot, StartingStream, Write};
+use crate::record::{Answer, Delivery, Digest, Expect, Record, Run, Slot, StartingStream, Write};
 
-const MAGIC: &[u8] = b"guildhall-lab record 5\n";
+const MAGIC: &[u8] = b"guildhall-lab record 6\n";
 /// Entries are told apart within one stream's part of a run, for which this many bits are plenty.
 const ENTRY_MASK: u64 = (1 << 48) - 1;
 /// A receipt's id is a hash over its entry, so of a saved entry's own hash a byte is kept.
@@ -32,9 +32,9 @@ pub struct Part {
     /// Also covers the hosts and the day.
     pub run: u64,
     pub index: usize,
-    /// The same as `index`, unless processes share a machine.
-    pub machine: usize,
-    /// For each machine of the run, whether it plays clients.
+    /// For each process of the run, its machine.
+    pub machines: Vec<usize>,
+    /// For each process of the run, whether it plays clients.
     pub players: Vec<bool>,
     pub cores: u32,
     /// Why this machine could not play its share.
@@ -53,17 +53,33 @@ pub struct Part {
     /// The machines that it stopped waiting for.
     pub given_up: Vec<usize>,
     pub outages: Vec<Outage>,
-    /// The streams that it built.
-    pub starting: Vec<(StreamNumber, StartingStream)>,
+    /// The time of the starting history's last commits.
+    pub epoch: u32,
+    /// Of the streams that it built, the ids that the checker will know.
+    pub starting_ids: Vec<(StreamNumber, Vec<Digest>)>,
     pub record: Record,
 }
 
-/// The rest of a part, and its writes, runs, deliveries, snapshots, visits and final slots.
-type File = (Vec<u8>, [Columns; 6]);
+/// The rest of a part, its final slots, and its other long lists.
+type File = (Vec<u8>, Columns, Vec<Columns>);
+
+/// Calls `each` with each of a record's long lists.
+macro_rules! for_long_lists {
+    ($record:ident, $each:ident) => {
+        for_long_lists!($record, $each, answers.writes, answers.runs, answers.snapshots);
+        for_long_lists!($record, $each, answers.sightings, deliveries, covered, delays);
+        for_long_lists!($record, $each, visits, presences, requests, sockets);
+    };
+    ($record:ident, $each:ident, $($($field:ident).+),+) => { $($each!($record.$($field).+);)+ };
+}
 
 impl Part {
-    pub fn plays_clients(&self, machine: usize) -> bool {
-        self.players.get(machine) == Some(&true)
+    pub fn machine(&self) -> usize {
+        self.machines.get(self.index).copied().unwrap_or(0)
+    }
+
+    pub fn plays_clients(&self, process: usize) -> bool {
+        self.players.get(process) == Some(&true)
     }
 
     pub fn pack(mut self) -> anyhow::Result<Vec<u8>> {
@@ -72,6 +88,7 @@ impl Part {
         record.answers.writes.sort_by_key(|write| (write.stream, write.scheduled));
         record.answers.runs.sort_by_key(|run| (run.reader, run.began));
         record.deliveries.sort_by_key(|one| (one.stream, one.position));
+        record.covered.sort_by_key(|one| (one.stream, one.position));
         for write in &mut record.answers.writes {
             write.entry &= if write.receipt().is_some() { SAVED_ENTRY_MASK } else { ENTRY_MASK };
         }
@@ -81,28 +98,30 @@ impl Part {
         recode(record, true);
         let slots =
             Vec::from_iter(record.answers.final_streams.iter_mut().map(|one| take(&mut one.slots)));
-        let lists = [
-            Columns::new(take(&mut record.answers.writes))?,
-            Columns::new(take(&mut record.answers.runs))?,
-            Columns::new(take(&mut record.deliveries))?,
-            Columns::new(take(&mut record.answers.snapshots))?,
-            Columns::new(take(&mut record.visits))?,
-            Columns::new(slots.iter().flatten())?,
-        ];
+        let mut lists = Vec::new();
+        macro_rules! pack {
+            ($list:expr) => {
+                lists.push(Columns::new(take(&mut $list))?)
+            };
+        }
+        for_long_lists!(record, pack);
         let counts = Vec::from_iter(slots.iter().map(Vec::len));
-        let file: File = (compress(&bcs::to_bytes(&(self, counts))?)?, lists);
+        let rest = compress(&bcs::to_bytes(&(self, counts))?)?;
+        let file: File = (rest, Columns::new(slots.iter().flatten())?, lists);
         Ok([MAGIC, &bcs::to_bytes(&file)?].concat())
     }
 
     pub fn unpack(bytes: &[u8]) -> anyhow::Result<Self> {
         let bytes = bytes.strip_prefix(MAGIC).context("it is not a finished record")?;
-        let (rest, [writes, runs, deliveries, snapshots, visits, slots]): File =
-            bcs::from_bytes(bytes)?;
+        let (rest, slots, lists): File = bcs::from_bytes(bytes)?;
         let (mut part, counts): (Self, Vec<usize>) = bcs::from_bytes(&expand(&rest)?)?;
-        let record = &mut part.record;
-        (record.answers.writes, record.answers.runs) = (writes.items()?, runs.items()?);
-        (record.deliveries, record.answers.snapshots) = (deliveries.items()?, snapshots.items()?);
-        record.visits = visits.items()?;
+        let (record, mut lists) = (&mut part.record, lists.into_iter());
+        macro_rules! unpack {
+            ($list:expr) => {
+                $list = lists.next().context("a list is missing")?.items()?
+            };
+        }
+        for_long_lists!(record, unpack);
         let mut slots = slots.items::<Slot>()?.into_iter();
         for (stream, count) in record.answers.final_streams.iter_mut().zip(counts) {
             stream.slots = slots.by_ref().take(count).collect();
@@ -136,7 +155,9 @@ fn times(record: &mut Record) -> impl Iterator<Item = &mut Micros> {
     let writes = record.answers.writes.iter_mut();
     let writes = writes.flat_map(|one| [&mut one.scheduled, &mut one.sent, &mut one.answered]);
     let runs = record.answers.runs.iter_mut().flat_map(|run| [&mut run.began, &mut run.ended]);
-    writes.chain(runs).chain(record.deliveries.iter_mut().map(|one| &mut one.at))
+    writes
+        .chain(runs)
+        .chain(record.deliveries.iter_mut().chain(&mut record.covered).map(|one| &mut one.at))
 }
 
 /// Turns values into differences from a nearby one, or with `packing` false, back again.
@@ -157,17 +178,24 @@ fn recode(record: &mut Record, packing: bool) {
             position = against!(receipt.position, position);
         }
     }
-    for Run { began, ended, expect, positions, mark, .. } in &mut record.answers.runs {
+    for Run { began, ended, expect, positions, mark, skipped, .. } in &mut record.answers.runs {
         time = against!(*began, time);
         against!(*ended, time);
         let (Expect::StartsAt(expected) | Expect::EndsBefore(expected)) = *expect;
         against!(positions.start, expected);
         let end = against!(positions.end, expected);
+        let mut last = expected;
+        for range in skipped {
+            last = against!(range.start, last);
+            last = against!(range.end, last);
+        }
         if let Some(mark) = mark {
             against!(mark.0, end);
         }
     }
-    for Delivery { position: delivered, at, .. } in &mut record.deliveries {
+    for Delivery { position: delivered, at, .. } in
+        record.deliveries.iter_mut().chain(&mut record.covered)
+    {
         (time, position) = (against!(*at, time), against!(*delivered, position));
     }
 }

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use guildhall_protocol::Chain;
 use tokio::runtime::{Builder, Runtime};
 use tokio_util::sync::CancellationToken;
 
@@ -18,13 +17,15 @@ use crate::cluster::{Cluster, disk, process, server_name};
 use crate::drive::{self, World};
 use crate::keys::Keys;
 use crate::network::{Network, ReplicaId, sockets_max};
-use crate::plan::{Micros, Plan, SECOND, Share};
-use crate::setup::{Setup, Starting};
+use crate::plan::{GroupNumber, Micros, Plan, SECOND, Share};
+use crate::setup::{Origin, Setup, Starting};
 
 /// Tails get the rest of the drain to catch up, and at least this long after the last receipt.
 const SETTLING_MIN: Micros = 5 * SECOND;
 /// Machines may be started this far apart.
 const SETUP_LIMIT_MIN: Duration = Duration::from_secs(180);
+/// Those of the principals may be started this long before the others.
+const HEAD_START: Duration = Duration::from_secs(3_600);
 /// A process is left behind once it is this many deadlines late. A resent commit and the second of
 /// its pair may each take one, and so may a join and its catching up.
 const DEADLINES_LATE_MAX: f64 = 3.5;
@@ -82,16 +83,14 @@ impl Player {
         self.check_sockets()?;
         self.progress(&format!("building {} replicas in {}", replicas.len(), directory.display()));
         let (keys, addresses) = (Keys::new(plan), &network.addresses);
-        let (epoch, seals_apart) = (self.epoch, sealed.is_some());
+        let origin = Origin { plan, keys: &keys, epoch: self.epoch };
         let roomy = sealed.as_ref().unwrap_or(directory);
         let scratch = roomy.join("starting");
-        let setup = Setup { plan, keys: &keys, addresses, epoch, seals_apart };
-        let (seeded, starting) = setup.load(cache.as_ref().unwrap_or(&scratch))?;
-        let built = (0..).zip(&starting.streams).filter(|(stream, _)| {
-            let authority = plan.group(plan.stream(*stream).group).tenures.last();
-            authority.is_some_and(|server| addresses.is_here(*server))
-        });
-        part.starting = built.map(|(stream, account)| (stream, account.clone())).collect();
+        let setup =
+            Setup { origin, addresses, share: self.share, replicas, seals_apart: sealed.is_some() };
+        let (seeded, mut starting) = setup.load(cache.as_ref().unwrap_or(&scratch))?;
+        let built = (0..).zip(std::mem::take(&mut starting.ids)).filter(|it| !it.1.is_empty());
+        (part.starting_ids, part.epoch) = (built.collect(), self.epoch);
         let (ids, cores) = (replicas.clone(), self.cores.clone());
         let cluster = Cluster::install(
             (plan, &keys, network),
@@ -106,7 +105,9 @@ impl Player {
         for path in [directory, roomy].into_iter().filter(|_| addresses.is_spread()) {
             rustix::fs::syncfs(File::open(path)?)?;
         }
-        Ok((keys, starting, cluster))
+        self.progress("built");
+        // The run needs few of the keys that the history did.
+        Ok((Keys::new(plan), starting, cluster))
     }
 
     fn check_sockets(&self) -> anyhow::Result<()> {
@@ -132,6 +133,45 @@ impl Player {
             .build()
     }
 
+    /// Its replicas of the plan's principals, on one machine of many.
+    fn principals(&self) -> Vec<ReplicaId> {
+        let principals = self.plan.principals();
+        let own = self.replicas.iter().filter(|_| self.network.addresses.is_spread());
+        own.filter(|id| id.front().is_none() && principals.contains(&id.server)).copied().collect()
+    }
+
+    fn has_head_start(&self) -> bool {
+        !self.principals().is_empty()
+    }
+
+    /// A standby's first copy may take minutes, so it is made before the other machines are needed.
+    /// The machine with the authority's first replica orders it. Returns the replicas that now run.
+    fn go_ahead(
+        &self,
+        (world, cluster): (&Arc<World>, &Cluster),
+        clients: &Runtime,
+    ) -> anyhow::Result<Vec<ReplicaId>> {
+        let (plan, early) = (&self.plan, self.principals());
+        if early.is_empty() || plan.scenario.groups.iter().all(|it| it.standby().is_none()) {
+            return Ok(Vec::new());
+        }
+        self.progress("starting the named servers and their witnesses");
+        early.iter().try_for_each(|id| cluster.start(*id))?;
+        clients.block_on(cluster.wait_until_serving(&early, HEAD_START))?;
+        let is_own = |group| {
+            let server = *plan.group(group).tenures.last().expect("a group has a tenure");
+            plan.federation.servers[server].named
+                && plan.spec(group).standby().is_some()
+                && early.contains(&ReplicaId { server, replica: 0 })
+        };
+        if (0..plan.groups.len() as GroupNumber).any(is_own) {
+            self.progress("copying to the standbys");
+            clients.block_on(drive::name_standbys(world, is_own))?;
+            self.progress("the standbys are whole");
+        }
+        Ok(early)
+    }
+
     /// Starts the servers and brings members online. Returns the start, in shared time.
     fn get_ready(
         &self,
@@ -143,9 +183,14 @@ impl Player {
         let budget = Duration::from_secs_f64(self.plan.scenario.setup_budget_s.unwrap_or(0.0));
         // The process with the servers keeps the time, and ends the others of its machine.
         let limit = if addresses.is_elsewhere() { DAY } else { budget.max(SETUP_LIMIT_MIN) };
-        beacon.reach(Stage::Built, limit)?;
+        let early = self.go_ahead((world, cluster), clients)?;
+        beacon.reach(
+            Stage::Built,
+            if self.has_head_start() { limit.max(HEAD_START) } else { limit },
+        )?;
         self.progress("starting servers");
-        cluster.ids.iter().try_for_each(|id| cluster.start(*id))?;
+        let mut others = cluster.ids.iter().filter(|id| !early.contains(id));
+        others.try_for_each(|id| cluster.start(*id))?;
         let awaited = [&self.minded[..], &cluster.ids].concat();
         clients.block_on(cluster.wait_until_serving(&awaited, limit))?;
         beacon.reach(Stage::Serving, limit)?;
@@ -161,18 +206,18 @@ impl Player {
     }
 
     fn describe_groups(&self, world: &World) -> std::io::Result<()> {
-        let line = |(group, chain): (_, &Chain)| {
+        let line = |group| {
             let authority = world.governance(group).authority();
             let described = serde_json::json!({
                 "name": world.plan.stream_name(world.plan.group(group).groupwide),
-                "id": chain.group().to_string(),
+                "id": world.group_id(group).to_string(),
                 "directory": server_name(authority),
                 "server": world.hint(authority).to_string(),
                 "owner_key": hex::encode(world.keys.user(world.plan.members(group)[0]).seed()),
             });
             format!("{described}\n")
         };
-        let lines = (0..).zip(&world.starting.chains).map(line);
+        let lines = (0..world.plan.groups.len() as GroupNumber).map(line);
         fs::write(self.files.directory.join("groups.jsonl"), String::from_iter(lines))
     }
 

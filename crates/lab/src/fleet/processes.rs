@@ -1,4 +1,4 @@
-//! How many processes play a run on one machine.
+//! How many processes play a machine's clients.
 
 use itertools::Itertools;
 use rustc_hash::FxHashSet;
@@ -31,7 +31,12 @@ pub fn needed(plan: &Plan, is_relayed: bool, sockets: usize) -> usize {
         return 1;
     }
     let relayed = if is_relayed { 2 * connections_of_servers(plan) } else { 0 };
-    (SOCKETS_FOR_A_CLIENT * clients(plan) + relayed).div_ceil(sockets).clamp(1, PROCESSES_MAX)
+    (client_sockets(plan) + relayed).div_ceil(sockets).clamp(1, PROCESSES_MAX)
+}
+
+/// What all clients need at the busiest moment.
+pub fn client_sockets(plan: &Plan) -> usize {
+    SOCKETS_FOR_A_CLIENT * clients(plan)
 }
 
 /// The most that are online at once.

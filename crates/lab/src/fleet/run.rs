@@ -169,14 +169,7 @@ impl Seat {
         command.args(format!("{seed} {epoch} {block} {count} {index}").split(' '));
         let log = File::create(self.file(index, "log"))?;
         command.stdout(log.try_clone()?).stderr(log).env("RUST_BACKTRACE", "0");
-        let process = Process::spawn(command)?;
-        Ok(std::thread::spawn(move || {
-            let is_done = process.wait().is_ok_and(|status| status.success());
-            if !is_done {
-                beacon.note_death(index);
-            }
-            is_done
-        }))
+        Ok(beacon.mind(index, Process::spawn(command)?))
     }
 
     fn failure(&self, index: usize) -> String {
@@ -206,6 +199,6 @@ impl Seat {
             }
         }
         player.progress("checking");
-        Ok(Merged::new(player.plan.clone(), parts, &lost))
+        Merged::new(player.plan.clone(), parts, &lost)
     }
 }

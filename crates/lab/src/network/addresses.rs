@@ -103,17 +103,11 @@ impl Addresses {
         }
     }
 
-    /// Claims this machine's part of `spread`.
-    pub fn spread(spread: Spread) -> io::Result<Self> {
-        let claim = TcpSocket::new_v4()?;
-        claim.bind(spread.own)?;
-        Ok(Self {
-            block: 0,
-            relayed: false,
-            claim: Some(claim),
-            spread: Some(spread),
-            extras: Vec::new(),
-        })
+    /// Claims this machine's part of `spread`, if this is its first process.
+    pub fn spread(spread: Spread, is_first: bool) -> io::Result<Self> {
+        let claim = is_first.then(TcpSocket::new_v4).transpose()?;
+        claim.iter().try_for_each(|claim| claim.bind(spread.own))?;
+        Ok(Self { block: 0, relayed: false, claim, spread: Some(spread), extras: Vec::new() })
     }
 
     pub fn is_spread(&self) -> bool {
@@ -123,14 +117,6 @@ impl Addresses {
     /// Whether another process runs this machine's servers.
     pub fn is_elsewhere(&self) -> bool {
         self.claim.is_none()
-    }
-
-    /// Whether this process runs a replica or a front of `server`.
-    pub fn is_here(&self, server: ServerNumber) -> bool {
-        !self.is_elsewhere()
-            && self.spread.as_ref().is_none_or(|Spread { replicas, own }| {
-                replicas.iter().any(|(id, place)| id.server == server && place.ip() == own.ip())
-            })
     }
 
     fn at(&self, host: usize, port: u16) -> SocketAddr {

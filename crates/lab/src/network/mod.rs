@@ -160,8 +160,8 @@ impl Network {
     }
 
     /// Between machines the delay is the real network's, so this adds none.
-    pub fn spread(plan: Arc<Plan>, spread: Spread) -> io::Result<Arc<Self>> {
-        Ok(Self::with(plan, Addresses::spread(spread)?, Default::default(), false))
+    pub fn spread(plan: Arc<Plan>, addresses: Addresses) -> Arc<Self> {
+        Self::with(plan, addresses, Default::default(), false)
     }
 
     pub fn cut(&self, cut: Cut) {

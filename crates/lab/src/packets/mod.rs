@@ -21,11 +21,12 @@ use site::Site;
 use crate::cluster::cores;
 use crate::cluster::process::{Process, WorkDirectory, tethered};
 use crate::fleet::{self, MergeArguments, Outputs};
-use crate::plan::sequence;
+use crate::plan::{Plan, sequence};
 use crate::scenario::{Network, Scenario};
 
 const VOID: u8 = 4;
 const SITES_MAX: usize = 16;
+const HOSTS_MIN: usize = 3;
 const POLL: Duration = Duration::from_millis(100);
 
 #[derive(Args)]
@@ -53,9 +54,12 @@ pub struct PacketsArguments {
     /// The only congestion control that connections can have.
     #[arg(long, value_name = "NAME", default_value = "cubic")]
     congestion_control: String,
-    /// Hosts in each site. A server's three replicas never share one.
-    #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u8).range(1..=64))]
-    hosts: u8,
+    /// Hosts in each site. A server's replicas never share one [default: as many as a server has replicas there, or 3].
+    #[arg(long, value_name = "N", value_parser = value_parser!(u8).range(1..=64))]
+    hosts: Option<u8>,
+    /// Processes on each host that plays clients [default: as many as their sockets need].
+    #[arg(long, value_name = "N", value_parser = value_parser!(u8).range(1..=64))]
+    processes: Option<u8>,
     /// Use this seed instead of the scenario's.
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
@@ -76,7 +80,7 @@ fn within(least: f64, most: f64) -> impl Fn(&str) -> Result<f64, String> + Clone
 
 /// Plays the scenario, and reports and exits as `merge` does.
 pub fn run(arguments: &PacketsArguments) -> anyhow::Result<u8> {
-    let PacketsArguments { scenario: path, out, hosts, .. } = arguments;
+    let PacketsArguments { scenario: path, out, .. } = arguments;
     let scenario = Scenario::load(path).with_context(|| path.display().to_string())?;
     let network = scenario.network.as_ref().filter(|it| (2..=SITES_MAX).contains(&it.sites.len()));
     let network =
@@ -86,18 +90,27 @@ pub fn run(arguments: &PacketsArguments) -> anyhow::Result<u8> {
     let parent = if arguments.keep { out.clone() } else { std::env::temp_dir() };
     let directory = WorkDirectory::new(&parent, arguments.keep)?;
     let seed = arguments.seed.unwrap_or(scenario.seed);
-    let (sites, notes) = connect(arguments, network, seed)?;
+    let plan = Plan::new(&scenario, seed, false);
+    let places = places(arguments, &plan, network);
+    let (sites, notes) = connect(arguments, network, &places, seed)?;
 
-    let mut list = String::new();
-    for (site, spec) in sites.iter().zip(&network.sites) {
-        (0..*hosts)
-            .try_for_each(|host| writeln!(list, "{} 1 site={}", site.address(host), spec.name))?;
+    let (mut list, mut hosts) = (String::new(), Vec::new());
+    let processes = arguments.processes.map(|it| format!(" processes={it}")).unwrap_or_default();
+    for (site, place) in sites.iter().zip(&places) {
+        let (name, mark) =
+            (&network.sites[place.site].name, if place.has_users { " clients" } else { "" });
+        for host in 0..place.hosts {
+            writeln!(list, "{} 1 site={name}{mark}{processes}", site.address(host))?;
+            hosts.push(site);
+        }
     }
     fs::write(out.join("hosts"), list)?;
-    let (count, cores) = (sites.len() * usize::from(*hosts), cores::allowed()?);
+    let records = fleet::records_of(&plan, &out.join("hosts"), out)?;
+    drop(plan);
+    let (count, cores) = (hosts.len(), cores::allowed()?);
     let file = |index: usize, extension| out.join(index.to_string()).with_extension(extension);
     let mut shares = Vec::new();
-    for index in 0..count {
+    for (index, site) in hosts.into_iter().enumerate() {
         // Hosts that pin replicas would all choose the same cores.
         let is_apart =
             scenario.federation.replica_cores.or(scenario.federation.front_cores).is_some()
@@ -108,7 +121,7 @@ pub fn run(arguments: &PacketsArguments) -> anyhow::Result<u8> {
         share.args(["--index", &index.to_string(), "--seed", &seed.to_string()]);
         share.arg("--record").arg(file(index, "record")).arg("--guildhall").arg(&binary);
         share.arg("--dir").arg(&directory.path).args(arguments.keep.then_some("--keep"));
-        shares.push(sites[index / usize::from(*hosts)].spawn(logged(share, &file(index, "log"))?)?);
+        shares.push(site.spawn(logged(share, &file(index, "log"))?)?);
     }
     eprintln!("{count} hosts are playing, and log to {}", out.display());
     if let Some((index, status)) = first_failure(&mut shares) {
@@ -120,7 +133,7 @@ pub fn run(arguments: &PacketsArguments) -> anyhow::Result<u8> {
     }
     fleet::merge(&MergeArguments {
         scenario: path.clone(),
-        records: (0..count).map(|index| file(index, "record")).collect(),
+        records,
         lost: Vec::new(),
         notes,
         outputs: Outputs {
@@ -151,24 +164,50 @@ fn first_failure(shares: &mut [Process]) -> Option<(usize, Option<i32>)> {
     }
 }
 
+/// One network namespace.
+struct Place {
+    site: usize,
+    /// It holds the site's users, and none of its servers.
+    has_users: bool,
+    hosts: u8,
+}
+
+/// Each site, and apart from it its users, if their way to it takes time or loses packets.
+fn places(arguments: &PacketsArguments, plan: &Plan, network: &Network) -> Vec<Place> {
+    let (servers, sites) = (&plan.federation.servers, 0..network.sites.len());
+    let own = sites.clone().map(|site| {
+        let here =
+            servers.iter().map(|it| (0..it.replicas()).filter(|n| it.site_of(*n) == site).count());
+        let hosts = arguments.hosts.unwrap_or(here.fold(HOSTS_MIN, usize::max) as u8);
+        Place { site, has_users: false, hosts }
+    });
+    let are_apart = network.client_rtt_ms + network.client_loss_share > 0.0;
+    let peopled = sites.filter(|site| are_apart && servers.iter().any(|it| it.site == *site));
+    own.chain(peopled.map(|site| Place { site, has_users: true, hosts: 1 })).collect()
+}
+
 /// Makes the sites and the lines between them, which last as long as the process. Also returns
 /// each link's conditions in words.
 fn connect(
     arguments: &PacketsArguments,
     network: &Network,
+    places: &[Place],
     seed: u64,
 ) -> anyhow::Result<(Vec<Arc<Site>>, Vec<String>)> {
     let PacketsArguments { packet_bytes, congestion_control: control, .. } = arguments;
     let create = |number| Site::create(number as u8, *packet_bytes, control).map(Arc::new);
-    let sites = (0..network.sites.len()).map(create).collect::<anyhow::Result<Vec<_>>>()?;
+    let sites = (0..places.len()).map(create).collect::<anyhow::Result<Vec<_>>>()?;
     let mut notes = Vec::new();
     for (from, site) in sites.iter().enumerate() {
         let mut lines = Vec::new();
         for (to, far) in sites.iter().enumerate() {
-            let names = [from, to].map(|site| &network.sites[site].name);
-            let conditions = conditions(arguments, network, names);
-            if from < to {
-                let [from, to] = names.map(|name| name.escape_debug());
+            let ends = [&places[from], &places[to]];
+            let conditions = conditions(arguments, network, ends);
+            if from < to && (!ends[1].has_users || ends[0].site == ends[1].site) {
+                let [from, to] = ends.map(|it| match it.has_users {
+                    true => "its users".into(),
+                    false => network.sites[it.site].name.escape_debug().to_string(),
+                });
                 let packets = format!("packets of {packet_bytes} bytes, and only {control}");
                 notes.push(format!("between {from} and {to}: {conditions}, {packets}"));
             }
@@ -180,16 +219,25 @@ fn connect(
     Ok((sites, notes))
 }
 
-fn conditions(arguments: &PacketsArguments, network: &Network, names: [&String; 2]) -> Conditions {
+fn conditions(arguments: &PacketsArguments, network: &Network, ends: [&Place; 2]) -> Conditions {
+    let names = ends.map(|place| &network.sites[place.site].name);
     let link = network.links.iter().find(|link| names.iter().all(|it| link.between.contains(it)));
     let time = |ms: f64| Duration::from_secs_f64(ms / 1e3);
     let rtt_ms = arguments.rtt_ms.unwrap_or(link.map_or(network.site_rtt_ms, |link| link.rtt_ms));
     let loss_share = arguments.loss_percent.map(|percent| percent / 100.0);
-    Conditions {
+    let mut line = Conditions {
         delay: time(rtt_ms / 2.0),
         jitter: time(link.map_or(0.0, |link| link.jitter_ms / 2.0)),
         loss_share: loss_share.or(link.map(|link| link.loss_share)).unwrap_or(0.0),
         mbit_s: arguments.mbit_s.or(link.and_then(|link| link.mbit_s)),
         queue: time(arguments.queue_ms),
+    };
+    if names[0] == names[1] {
+        (line.delay, line.jitter, line.loss_share, line.mbit_s) = Default::default();
     }
+    if ends.iter().any(|place| place.has_users) {
+        line.delay += time(network.client_rtt_ms / 2.0);
+        line.loss_share += network.client_loss_share * (1.0 - line.loss_share);
+    }
+    line
 }

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use rand::seq::index::sample_weighted;
 
 use super::random::{Weights, round_fairly, zipf_weight};
 use super::{GroupNumber, Plan, Sequence, ServerNumber, StreamNumber, UserNumber, pair, sequence};
@@ -24,6 +25,8 @@ pub struct GroupPlan {
     pub circles: Range<StreamNumber>,
     /// They follow the circles, and are made at the end of the starting history.
     pub channels: Range<StreamNumber>,
+    /// For each channel, one more than its commits in the run.
+    channel_activity: Vec<u32>,
     /// Largest first. Empty outside run B of a twin scenario.
     pub hidden: Range<StreamNumber>,
     pub online: Vec<UserNumber>,
@@ -127,6 +130,7 @@ impl Plan {
             tenures,
             groupwide,
             circles,
+            channel_activity: vec![1; channels.len()],
             channels,
             hidden,
             online,
@@ -140,7 +144,17 @@ impl Plan {
         if plan.kind == StreamKind::Channel { self.members(plan.group) } else { &plan.members }
     }
 
-    /// The channels that a user follows in a group.
+    pub(super) fn weigh_channels(&mut self) {
+        for commit in &self.commits {
+            let (group, stream) =
+                (&mut self.groups[commit.arrival.group as usize], commit.author.stream);
+            if group.channels.contains(&stream) {
+                group.channel_activity[(stream - group.channels.start) as usize] += 1;
+            }
+        }
+    }
+
+    /// The channels that a user follows in a group, drawn by their activity.
     pub fn followed(&self, user: UserNumber, group: GroupNumber) -> Vec<StreamNumber> {
         let (all, wanted) =
             (&self.group(group).channels, self.scenario.clients.channels_followed as usize);
@@ -148,7 +162,9 @@ impl Plan {
             return Vec::new();
         }
         let random = &mut sequence(self.seed, "followed", pair(user, group));
-        let drawn = rand::seq::index::sample(random, all.len(), wanted.min(all.len()));
+        let activity = |index: usize| self.group(group).channel_activity[index];
+        let drawn = sample_weighted(random, all.len(), activity, wanted.min(all.len()));
+        let drawn = drawn.expect("each weighs at least 1");
         drawn.into_iter().map(|index| all.start + index as StreamNumber).collect()
     }
 

@@ -9,6 +9,7 @@ mod groups;
 mod history;
 mod random;
 mod sample;
+mod share;
 mod traffic;
 mod witnesses;
 
@@ -22,6 +23,7 @@ use rand::Rng;
 use random::Weights;
 pub use random::{Sequence, derive, pair, sequence};
 pub use sample::DeliverySample;
+pub use share::{Share, UserRanges};
 pub use traffic::{
     Author, BadInvite, Locator, PlannedChurn, PlannedCommit, PlannedHandoff, PlannedJoin,
     PlannedReconnect,
@@ -47,46 +49,6 @@ pub struct Arrival {
     /// Index within the block.
     pub serial: u32,
     pub group: GroupNumber,
-}
-
-/// From which user until which: for each of a site's three largest homes, and for all its others.
-pub type UserRanges = [(UserNumber, UserNumber); 4];
-
-/// One process's part of the clients' work.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Share {
-    pub index: u32,
-    pub count: u32,
-    /// Set if the machine is in a site: that site, and which of its users it plays.
-    pub site: Option<(usize, UserRanges)>,
-    /// Set if it acts for the owners of all groups, or of none.
-    pub owns_all: Option<bool>,
-}
-
-impl Share {
-    /// Everything.
-    pub const WHOLE: Self = Self { index: 0, count: 1, site: None, owns_all: None };
-    /// For a machine that only runs servers.
-    pub const NOTHING: Self = Self { index: 1, ..Self::WHOLE };
-
-    /// Whether it orders a group's handoffs and purges, and reads it back.
-    pub fn has_group(self, group: GroupNumber) -> bool {
-        self.owns_all.unwrap_or(self.has(group))
-    }
-
-    /// Whether it plays the event with this serial number.
-    pub fn has(self, number: u32) -> bool {
-        number % self.count == self.index
-    }
-
-    /// A user is played from the site of their home.
-    pub fn has_user(self, plan: &Plan, user: UserNumber) -> bool {
-        // Scrambled, or the timed readers, whose numbers are multiples, would share a process.
-        let scrambled = user.wrapping_mul(0x9e37_79b9) >> 16;
-        let Some((site, ranges)) = &self.site else { return self.has(scrambled) };
-        ranges.iter().any(|(from, until)| (*from..*until).contains(&user))
-            && plan.site_of(user) == *site
-    }
 }
 
 /// A run, worked out in full.
@@ -138,6 +100,7 @@ impl Plan {
             plan.add_hidden_circles(twin);
         }
         plan.add_other_traffic(scenario);
+        plan.weigh_channels();
         plan.commits.sort_by_key(|commit| commit.arrival.at);
         plan.joins.sort_by_key(|join| join.arrival.at);
         plan.churn.sort_by_key(|churn| churn.arrival.at);

@@ -1,9 +1,18 @@
 //! Which server each one names as its witness.
 
+use std::collections::BTreeSet;
+
 use super::{Plan, ServerNumber};
 use crate::scenario::{FaultTarget, ServerChoice};
 
 impl Plan {
+    /// The named servers, and their witnesses. They have the largest groups, so they get machines
+    /// of their own, and can make those groups ready before any other server runs.
+    pub fn principals(&self) -> BTreeSet<ServerNumber> {
+        let named = (0..).zip(&self.federation.servers).filter(|it| it.1.named);
+        named.flat_map(|(server, _)| [Some(server), self.witness(server)]).flatten().collect()
+    }
+
     /// That of its block. Without one, a server whose groups have a standby gets the smallest server
     /// that has no other part in them, best one that no fault names and that is in another site.
     pub fn witness(&self, server: ServerNumber) -> Option<ServerNumber> {
