@@ -133,3 +133,24 @@ test("messages from one device are not unread on another", { timeout: 120_000 },
   await watch(here)({ Own: 1 }).then(() => here.sync());
   await there.sync().then(() => watch(there)({ Own: 1 }));
 });
+
+test("the group-wide stream counts the offers that wait", { timeout: 120_000 }, async (context) => {
+  const [cluster, transport, key] = [await startCluster(), new PinnedTransport(), Keyring.generate()];
+  const client = new Client({ key, transport });
+  const { group, session } = await client.join(await cluster.found("Asked"));
+  const inbox = client.inbox([group]);
+  context.after(() => {
+    for (const open of [inbox, session, transport]) open.close();
+    return cluster.stop();
+  });
+  const changes = inbox[Symbol.asyncIterator]();
+  const until = async (wanted: number) => {
+    for (let offers = -1; offers !== wanted; ) offers = ((await changes.next()).value ?? assert.fail()).offers;
+  };
+  await until(0);
+  await cluster.owner("circle", "create", "Asked", "Scouts");
+  await cluster.owner("add", "Asked/Scouts", key.public);
+  await until(1);
+  for await (const { circle } of group.offers()) await group.decline(circle);
+  await until(0);
+});

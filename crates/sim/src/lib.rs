@@ -47,6 +47,7 @@ mod tails;
 mod takedowns;
 mod tally;
 mod thieves;
+mod wake_ups;
 mod wire;
 
 use cast::Cast;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use guildhall_host::{Handler, Incoming, Response, Route, ServerKey, Task};
 use guildhall_protocol::{Frame, Hint, Mismatch, Problem, SecretKey, WIRE_VERSION};
-use guildhall_server::{Allow, Config, Reopening, Server, Status};
+use guildhall_server::{Allow, Config, PushService, Reopening, Server, Status};
 use guildhall_testhost::Node;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -24,6 +24,9 @@ pub struct Operator {
     /// Set if the server is dishonest.
     pub liar: Option<Liar>,
     pub key: SecretKey,
+    /// What each replica gets at its next start.
+    pub command_set: Mutex<u32>,
+    pub push: Mutex<Option<Arc<dyn PushService>>>,
     logs: u8,
     sealed_apart: bool,
     witness: Mutex<Option<Hint>>,
@@ -91,6 +94,8 @@ impl Operator {
             wish: Mutex::default(),
             liar: adversary.map(|adversary| adversary.recruit(&key)),
             key,
+            command_set: Mutex::new(Config::COMMAND_SET),
+            push: Mutex::default(),
             logs: stage.plan.logs,
             sealed_apart: stage.dice.one_in(2),
             machines: Mutex::new(addresses.iter().map(machine).collect()),
@@ -164,7 +169,7 @@ impl Operator {
             handoffs: Allow::Anyone,
             quotas: Default::default(),
             witness: self.witness.lock().clone(),
-            command_set: Config::COMMAND_SET,
+            command_set: *self.command_set.lock(),
         }
     }
 
@@ -200,6 +205,7 @@ impl Operator {
             let host = self.liar.iter().fold(host, |host, liar| liar.wrap_host(host));
             match Server::open(host, self.config(replica)).await {
                 Ok(server) => {
+                    self.push.lock().iter().for_each(|it| server.wake_by(it.clone()));
                     let real: Arc<dyn Handler> =
                         Arc::new(Release(server.clone(), self.ahead_until.clone()));
                     node.serve(self.liar.iter().fold(real, |real, liar| liar.wrap_handler(real)));

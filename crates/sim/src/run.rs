@@ -72,6 +72,9 @@ async fn simulate(seed: u64, focus: Option<&str>) -> Report {
     if focus == Some("Thieves") {
         return story(seed, crate::thieves::play).await;
     }
+    if focus == Some("WakeUps") {
+        return story(seed, crate::wake_ups::play).await;
+    }
     if focus == Some("Takedowns") {
         return story(seed, crate::takedowns::play).await;
     }

@@ -27,6 +27,7 @@ pub struct Counter {
     channels: (Hash, BTreeMap<StreamId, String>),
     /// The number of the last loss that the group itself has been shown.
     loss: u32,
+    offers: usize,
 }
 
 #[derive(Default)]
@@ -46,6 +47,7 @@ impl Counter {
             streams: BTreeMap::new(),
             channels: (Hash::ZERO, BTreeMap::new()),
             loss: 0,
+            offers: 0,
         }
     }
 
@@ -91,6 +93,10 @@ impl Counter {
             match event {
                 Some(Event::Snapshot(snapshot)) => {
                     self.pass_loss_on(copy).await;
+                    // A new tail does not tell that there are none.
+                    if self.offers > 0 {
+                        self.count_offers(&mut session).await?;
+                    }
                     self.drop_streams(|id| snapshot.stream(id).is_none());
                     snapshot
                         .streams()
@@ -102,6 +108,10 @@ impl Counter {
                 }
                 Some(Event::CaughtUp) => self.count_all(&mut session).await?,
                 Some(Event::Commits { stream, .. }) => self.count(&mut session, stream).await?,
+                Some(Event::Offers) => {
+                    self.count_offers(&mut session).await?;
+                    self.count(&mut session, copy.id().stream()).await?
+                }
                 Some(Event::StreamRemoved(stream)) if session.cursor(stream).is_none() => {
                     self.drop_streams(|id| id == stream);
                 }
@@ -128,6 +138,12 @@ impl Counter {
         let rows = session.group().clone().channels().await?;
         self.channels = (root, rows.into_iter().map(|(id, row)| (id, row.name)).collect());
         Ok(true)
+    }
+
+    async fn count_offers(&mut self, session: &mut Session) -> Result<(), Error> {
+        let is_member = session.snapshot().stream(self.group.id().stream()).is_some();
+        self.offers = if is_member { session.group().clone().offers().await?.len() } else { 0 };
+        Ok(())
     }
 
     async fn count_all(&mut self, session: &mut Session) -> Result<(), Error> {
@@ -211,7 +227,8 @@ impl Counter {
             self.shared.board.lock().is_synced = false;
         }
         let (group, count, loss) = (copy.id(), Some(count), self.loss);
-        self.shared.tell(Unread { group, stream, name: tally.name.clone(), count, loss });
+        let offers = if stream == group.stream() { self.offers } else { 0 };
+        self.shared.tell(Unread { group, stream, name: tally.name.clone(), count, offers, loss });
         Ok(())
     }
 
@@ -222,6 +239,7 @@ impl Counter {
                 stream,
                 name,
                 count: None,
+                offers: 0,
                 loss: self.loss,
             });
         }

@@ -33,6 +33,8 @@ pub struct Unread {
     pub name: String,
     /// Others' messages after the marker and the user's admission. `None` once they are out of it.
     pub count: Option<u64>,
+    /// How many [offers](Group::offers) wait for the user. Only the group-wide stream has any.
+    pub offers: usize,
     /// The number of the group's last declared loss, or 0. When it changes, go through [`Group::lost`].
     pub loss: u32,
 }
@@ -75,7 +77,7 @@ impl Client {
 }
 
 impl Inbox {
-    /// Each stream's count once, and then whenever it, its name or its loss changes. Safe to cancel.
+    /// Each stream's count once, and then whenever anything in it changes. Safe to cancel.
     pub async fn next(&self) -> Unread {
         loop {
             if let Some((_, unread)) = self.shared.board.lock().untold.pop_first() {

@@ -62,7 +62,8 @@ fn two_devices_count_all_groups_through_the_home_and_share_markers_that_it_canno
         world.owner.add(circle, phone.user()).await.unwrap();
         own[0].accept(circle).await.unwrap();
         mark(&here, &own[0], circle, world.post_sized(circle, 4, 8).await - 3).await;
-        both(&[(circle, Some(3))]).await;
+        // The offer has come and gone.
+        both(&[(wide, Some(2)), (circle, Some(3))]).await;
         let asks = |server| user.net.sent_to(server).iter().filter(|it| it.ask().is_some()).count();
         assert_eq!((asks(&world.first), asks(&world.second), own[0].cursor(wide)), (0, 0, None));
         let sealed = user.net.sent_to(&world.home).into_iter().filter_map(|it| match it {
@@ -108,6 +109,36 @@ fn messages_from_one_device_are_not_unread_on_another() {
                 assert_eq!(news(inbox).await, [(world.stream, Some(count))].into());
             }
         }
+    });
+}
+
+#[test]
+fn the_group_wide_stream_counts_the_offers_that_wait() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let (user, session) = world.member(false).await;
+        let offer = async |name| {
+            let circle = world.owner.create_circle(name, Policy::Full).await.unwrap();
+            world.owner.add(circle, user.client.user()).await.unwrap();
+            circle
+        };
+        let first = offer("First").await;
+        let inbox = user.client.inbox(std::slice::from_ref(session.group()));
+        let offers = async || {
+            let mut last = None;
+            while let Ok(unread) = timeout(HOUR / 60, inbox.next()).await {
+                assert!(unread.stream == world.stream || unread.offers == 0);
+                last = (unread.stream == world.stream).then_some(unread.offers).or(last);
+            }
+            last
+        };
+        assert_eq!(offers().await, Some(1));
+        let second = offer("Second").await;
+        assert_eq!(offers().await, Some(2));
+        session.group().decline(first).await.unwrap();
+        assert_eq!(offers().await, Some(1));
+        session.group().accept(second).await.unwrap();
+        assert_eq!(offers().await, Some(0));
     });
 }
 

@@ -13,3 +13,4 @@ mod restores;
 mod stampede;
 mod takedowns;
 mod thieves;
+mod wake_ups;

@@ -25,6 +25,8 @@ export interface Unread {
   readonly name: string;
   /** Others' messages after the marker and the user's admission. Null once they are out of it. */
   readonly count: number | null;
+  /** How many offers wait for the user. Only the group-wide stream has any. */
+  readonly offers: number;
   /** The number of the group's last declared loss, or 0. When it changes, go through `Group.lost()`. */
   readonly loss: number;
 }
@@ -56,6 +58,7 @@ export class Counter {
   private channels: { root?: Hash | undefined; rows: ReadonlyMap<Hash, Pick<Channel, "name">> } = { rows: new Map() };
   /** The number of the last loss that the group itself has been shown. */
   private loss = 0;
+  private offers = 0;
   private round = new AbortController();
   /** Counts are made in turn, so that no older one is told last. */
   private counting: Promise<void> = Promise.resolve();
@@ -131,8 +134,14 @@ export class Counter {
             state: view.state,
           });
         this.problem = null;
+        // A new tail does not tell that there are none.
+        if (this.offers > 0) await this.countOffers();
         await this.nameChannels();
         await this.recount();
+      }
+      if (event.kind === "Offers") {
+        await this.countOffers();
+        await this.recount([this.group.id]);
       }
       const tally = event.kind === "Commits" && this.streams.get(event.stream);
       if (tally) {
@@ -142,6 +151,12 @@ export class Counter {
       }
     }
     return session !== undefined;
+  }
+
+  private async countOffers(): Promise<void> {
+    let offers = 0;
+    for await (const _ of this.streams.has(this.group.id) ? this.copy.offers() : []) offers++;
+    this.offers = offers;
   }
 
   /** Has the group itself meet a loss that its copy has, so that it repeats erasures and lists the rest. */
@@ -155,7 +170,7 @@ export class Counter {
       .meetLoss(this.copy)
       .catch(() => {});
     // A user who is out has no other stream to be told by.
-    if (!isMember) this.board.tell({ group: group.id, stream: group.id, name: "", count: null, loss });
+    if (!isMember) this.board.tell({ group: group.id, stream: group.id, name: "", count: null, offers: 0, loss });
   }
 
   /** A failure has the group opened again. */
@@ -200,7 +215,8 @@ export class Counter {
       board.marked();
     }
     const { name } = this.channels.rows.get(stream) ?? settings;
-    if (this.streams.has(stream)) board.tell({ group: group.id, stream, name, count, loss: this.loss });
+    const offers = stream === group.id ? this.offers : 0;
+    if (this.streams.has(stream)) board.tell({ group: group.id, stream, name, count, offers, loss: this.loss });
   }
 
   /** Headers do not show whose they are. So a marker follows the user's last, and up to there they are read. */
@@ -228,7 +244,7 @@ export class Counter {
         ? (this.channels.rows.get(stream) ?? this.streams.get(stream)?.state.settings)?.name
         : undefined;
       this.streams.delete(stream);
-      if (name !== undefined) this.board.tell({ group: this.group.id, stream, name, count: null, loss: this.loss });
+      if (name !== undefined) this.board.tell({ group: this.group.id, stream, name, count: null, offers: 0, loss: this.loss });
     }
   }
 }

@@ -18,7 +18,7 @@ const SYNC_PERIOD_MS = 15_000;
 const EXCHANGES_MAX = 4;
 
 /**
- * Yields each stream's count once, and then whenever it, its name or its loss changes. Leaving the loop closes it. Through a
+ * Yields each stream's count once, and then whenever anything in it changes. Leaving the loop closes it. Through a
  * home all groups share its connection. It moves no cursor, and works beside open sessions.
  */
 export class Inbox implements AsyncIterable<Unread> {
@@ -131,7 +131,7 @@ export class Inbox implements AsyncIterable<Unread> {
 
   private tell(unread: Unread): void {
     const before = this.counts.get(unread.stream);
-    if (before?.count === unread.count && before.name === unread.name && before.loss === unread.loss) return;
+    if ((["count", "name", "offers", "loss"] as const).every((it) => before?.[it] === unread[it])) return;
     if (unread.count === null) this.counts.delete(unread.stream);
     else this.counts.set(unread.stream, unread);
     this.untold.set(unread.stream, unread);
