@@ -36,11 +36,13 @@ This release breaks once more, to formats that can grow, and takes in what chann
 | A length before every variant and a list after every structure | One or two bytes in every slot and row, and the readers of slots that go by offsets would all change. Weighed on paper. |
 | **A third form of an option that the structure already has** | Chosen. It costs nothing while it is empty, and old bytes decode as they are. Formats 2 and 3 grew so, but with no lengths. |
 
-Still to end so: `Annex` (by `turn`), a member's and an invite's row, `Statement`, `Ask`, `Submit`, `Card` and the chain's records.
+`Annex`, a member's and an invite's row, `Statement`, `Ask`, `Submit` and `Card` end so too. It costs a member's row 8 bytes of memory, and an `Ask` or a `Submit` one byte. A tail's statement has none.
+
+A chain grows by an amendment with a later `Provision`, and after a critical one by later kinds of `Record`. A genesis and a handoff have no option to take a third form, and a wrapper around a signed record could be stripped.
 
 ## How an enum grows
 
-Each open enum gets one last variant, which holds a tag and bytes. A later release adds kinds inside it, so they carry their length and no present variant changes.
+Each open enum has a variant `Later`, which holds a tag and bytes. [The protocol](../../docs/spec/protocol.md#growth) has the rules. A later release adds kinds inside it, so they carry their length and no present variant changes.
 
 | Unknown | A reader | A relay | The fold, a standby or a target |
 |---|---|---|---|
@@ -52,7 +54,36 @@ Each open enum gets one last variant, which holds a tag and bytes. A later relea
 
 What must be understood and is not gives "upgrade this program", and only once its signature has been checked. Otherwise a home could say that for the authority. It is never called a lie.
 
+Three things came out simpler than the table:
+
+- **Requests have no `Later`.** Each has a length already and is never signed whole, so an unknown first byte is enough to answer "unsupported".
+- **A relay may drop** a frame that a reader may skip, since a home rebuilds its readers' replies.
+- **Standbys and targets need no new message.** A source names what a group uses in a critical addition to its `Offer`, `Consent` and `Follow`, which an older server refuses. No kind needs that yet, so only the refusing side exists.
+
 The other choice was for each caller to name its level, and for servers to answer in it. That needs code for every old level in every later release, and one tail frame is signed for all its readers.
+
+## How a release rolls
+
+A log's membership says which set of commands is switched on. The leader commits a higher one when a command first needs it, and only if every member answers just then that it has it. From then on a program with a lower set does not open, apply or refill that log.
+
+| Option | Verdict |
+|---|---|
+| Switch when the last replica is upgraded | The way back would end before anyone had seen the release run. |
+| An operator's command | One more step to forget. |
+| Go by the sets that the membership has recorded | Tried. They lag, so a home that had just started refused its first wake-up. And a silent member may be on its way back. |
+| **At first need, on live answers** | Chosen. That first use needs all replicas up. |
+
+New state goes into `View::added`, a table of bytes that checkpoints, digests and backups carry without knowing it.
+
+[Wake-ups](wake-ups.md) were then built with these means alone. Against a debug build of `47702f8d`, the commit before them:
+
+| Trial | Result |
+|---|---|
+| The test `rolling`: an authority and a home of three replicas each go forward, back and forward, under the earlier build's apps | None of 341 messages and 136 registrations with a join failed. Two tails missed and doubled nothing. After the first wake-up the earlier build refused to start. |
+| Three replicas upgraded in turn, with an earlier home and client | Both clients wrote at each step. |
+| One replica of three upgraded | None of 30 messages failed. |
+
+The formats changed again after that commit, so it is no release. In CI the earlier build is this one with `--command-set=1`, which tests the switch and not the wire.
 
 ## Entries of format 3
 
