@@ -244,7 +244,8 @@ export class Counter {
         ? (this.channels.rows.get(stream) ?? this.streams.get(stream)?.state.settings)?.name
         : undefined;
       this.streams.delete(stream);
-      if (name !== undefined) this.board.tell({ group: this.group.id, stream, name, count: null, offers: 0, loss: this.loss });
+      if (name !== undefined)
+        this.board.tell({ group: this.group.id, stream, name, count: null, offers: 0, loss: this.loss });
     }
   }
 }
