@@ -89,12 +89,18 @@ The formats changed again after that commit, so it is no release. In CI the earl
 
 A stream of format 4 takes members' entries of version 3, but for `Create`. Refusing them, as earlier formats did, would fail what waits in an outbox across the upgrade. So **a rule of format 4 goes by the stream's format**, or a member could escape it by signing version 3.
 
-## One converter
+## Old data, and the switches that stay
+
+The aim was that the running code loses its switches for old rules. **It has not.** Old data is converted once: the first start replays each log's tail by the rules of the format that wrote it, and then writes a whole checkpoint. But that replay is the running machine, with its switches.
 
 | Option | Verdict |
 |---|---|
 | Upgrade only from a checkpoint with an empty log | No release writes a checkpoint when it stops, and the fixtures were killed. It would strand their last commits. |
-| A frozen copy of the old machine in the converter | 15,000 lines twice |
-| **The converter owns the old decoders, translates old commands, and replays them** | Chosen, on paper. A rule that changed only bookkeeping is dropped, and its state is derived after the replay. One that changed a commit or an acknowledged outcome cannot be dropped, and must be passed in by the converter alone. |
+| A frozen copy of the old machine in a converter | 15,000 lines twice, and as many of the old protocol |
+| Drop the rules that change only bookkeeping, and have a converter pass in the rest | Chosen at first, on paper, and wrong. See below. |
+| **Keep the list, and close it** | Chosen. A later change of applying is a new kind of command, which [a commit switches on](../../docs/spec/protocol.md#growth). |
 
-Nobody has yet sorted the rules into those two kinds, and their number has grown meanwhile: each new fix that changes applying has added one.
+Of 43 rules, read at each of their uses, all but four decide a commit, a refusal, or whether a copy is kept. The four are `AbandonedTargetsAreTold`, `FormersAreKept`, `LostVaults` and `RollbacksMarkVaults`.
+They cannot go either. Each replica checkpoints at its own place, so one would hold what the old release made of a command, and another what the new one makes of it. Their digests would differ, and the first would stop.
+
+The wrong choice did harm: three changes to standbys' copies went in with no switch, as mere bookkeeping. They were found by reading.
