@@ -353,6 +353,7 @@ pub fn view(reader: &PublicKey, number: StreamNumber, stream: &VerifiedStream) -
             invites: digest(&roots.invites.0),
             channels: digest(&roots.channels.0),
             timeouts: digest(&roots.timeouts.0),
+            is_previewed: stream.settings().rules.previewed,
         },
     }
 }

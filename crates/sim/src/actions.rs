@@ -31,6 +31,8 @@ pub enum Action {
     Leave,
     JoinCircle,
     ChangeProfile,
+    /// Asks for a preview, or joins by a pass. Only in runs with the front door.
+    Knock,
     // The rest are for keepers.
     CreateCircle,
     InviteToCircle,
@@ -47,6 +49,8 @@ pub enum Action {
     Moderate,
     /// Creates, renames or archives one. Only in runs with channels.
     Channel,
+    /// Allows previews, keeps an invite, or times someone out. Only in runs with the front door.
+    Door,
 }
 
 pub const ACTIONS: &[(Action, u64)] = {
@@ -158,6 +162,8 @@ impl<'a> Actor<'a> {
             Action::Add => self.add(stream).await,
             Action::JoinCircle => self.join_circle().await,
             Action::CreateCircle => self.create_circle().await,
+            Action::Knock => self.cast.knock(self.guild, self.user).await,
+            Action::Door => self.write(action, self.guild.id.stream()).await,
             Action::Channel => {
                 self.submit(vec![self.cast.sign_channel(self.guild, handle).await?]).await
             }
@@ -215,6 +221,7 @@ impl<'a> Actor<'a> {
                     name => Content::SetProfile(Profile { name: name.to_string(), home }),
                 }
             }
+            Action::Door => self.cast.door_change(self.guild),
             Action::Kick => Content::Kick { user },
             Action::Ban => Content::Ban { user },
             Action::Unban => Content::Unban { user },
@@ -389,6 +396,9 @@ impl<'a> Actor<'a> {
         let record = &self.cast.stage.record;
         record.notes().entries.push((self.guild.id, entries[0].clone()));
         let verdicts = record.submit(self.handle, &entries).await?;
+        if matches!(verdicts.results()[0], Err(Refusal::TimedOut(_))) {
+            record.count("door: a timeout refuses a write");
+        }
         for (Addressed { stream, entry }, result) in entries.into_iter().zip(verdicts.results()) {
             if let (Ok(receipt), Content::Message { .. }) = (result, &entry.content)
                 && entry.author == self.handle.client().user()

@@ -17,6 +17,7 @@ mod crowd;
 mod delivered;
 mod dice;
 mod dishonest;
+mod door;
 mod faults;
 mod fronts;
 mod handoffs;

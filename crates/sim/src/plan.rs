@@ -113,7 +113,10 @@ impl Plan {
         if name == "Fronts" {
             return self.fronts = 2;
         }
-        if name == "Channels" {
+        if name == "Door" {
+            self.actions.extend([(Action::Knock, 12), (Action::Door, 8)]);
+        }
+        if name == "Channels" || name == "Door" {
             self.actions.push((Action::Channel, 4));
             (self.has_channels, self.circles) = (true, self.circles.min(2));
             return;

@@ -9,7 +9,7 @@ use guildhall_client::{Error, Group};
 use guildhall_judge::Verdict;
 use guildhall_judge::record::{self as shared, *};
 use guildhall_judge::translate::{self, Numbering};
-use guildhall_protocol::verify::{Commit, VerifiedStream, VerifiedVerdicts};
+use guildhall_protocol::verify::{Commit, VerifiedPreview, VerifiedStream, VerifiedVerdicts};
 use guildhall_protocol::{
     Addressed, Chain, GroupId, Hash, Head, Member, PublicKey, Refusal, StreamId, TailMode, Window,
     encode,
@@ -46,6 +46,7 @@ pub enum Seen {
         commits: Vec<Commit>,
     },
     Chain(Arc<Chain>),
+    Preview(VerifiedPreview),
 }
 
 impl Seen {
@@ -58,6 +59,7 @@ impl Seen {
             Self::Page { stream, .. } => ("a page", vec![stream.signed_head()]),
             Self::Roster { head, .. } => ("a roster", vec![*head]),
             Self::Delivery { head, .. } => ("commits", vec![*head]),
+            Self::Preview(it) => ("a preview", vec![it.head]),
             Self::Chain(_) => ("a chain", Vec::new()),
         };
         heads
@@ -237,6 +239,19 @@ impl Record {
                 let first = answers.runs.len();
                 answers.runs.extend(run.finish(received));
                 answers.runs[first].expect = expect;
+            }
+            Seen::Preview(VerifiedPreview { head, members, .. }) => {
+                let (stream, head_id) = (number(head.stream), digest(&head.id.0));
+                let (head, members) = (head.position, members as u32);
+                answers.previews.push(Preview {
+                    reader,
+                    stream,
+                    began,
+                    received,
+                    head,
+                    head_id,
+                    members,
+                });
             }
             Seen::Chain(chain) => {
                 let records = chain.records().iter().map(|one| text_digest(&encode(one))).collect();

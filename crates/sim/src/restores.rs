@@ -17,7 +17,7 @@ use std::sync::Arc;
 use guildhall_client::{Direction, Error, Event, Group, View};
 use guildhall_host::Task;
 use guildhall_protocol::verify::Commit;
-use guildhall_protocol::{CommitId, Content, Hint, Refusal};
+use guildhall_protocol::{CommitId, Content, Hint, Refusal, StreamId};
 use guildhall_server::Reopening;
 use guildhall_testhost::Image;
 use parking_lot::Mutex;
@@ -42,7 +42,17 @@ pub enum Rounds {
     Rollbacks,
 }
 
+/// Who writes, and where.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Writers {
+    Users,
+    AlsoBots,
+    InAChannel,
+}
+
 struct Run {
+    /// The one that is written, followed and judged.
+    stream: StreamId,
     rounds: Rounds,
     cast: Cast,
     bots: Vec<Bot>,
@@ -63,10 +73,11 @@ struct Run {
     views: Mutex<Vec<BTreeMap<u64, CommitId>>>,
 }
 
-pub async fn simulate(seed: u64, rounds: Rounds, has_bots: bool) -> Report {
+pub async fn simulate(seed: u64, rounds: Rounds, writers: Writers) -> Report {
     let dice = Dice::new(seed);
     let delay_max = ms(dice.pick(&[1, 8, 25]));
-    let plan = Plan { authorities: 1, circles: 0, delay_max, ..Plan::calm(&dice) };
+    let has_channels = writers == Writers::InAChannel;
+    let plan = Plan { authorities: 1, circles: 0, delay_max, has_channels, ..Plan::calm(&dice) };
     let plan = match rounds {
         Rounds::Restores => plan,
         Rounds::Standbys => standbys::plan(&dice, plan),
@@ -74,8 +85,11 @@ pub async fn simulate(seed: u64, rounds: Rounds, has_bots: bool) -> Report {
     };
     let mut cast = Cast::new(&Stage::new(dice, plan));
     cast.populate().await.expect("nothing has failed yet");
-    let bots = if has_bots { Bot::join_two(&cast).await } else { Ok(Vec::new()) };
+    let bots =
+        if writers == Writers::AlsoBots { Bot::join_two(&cast).await } else { Ok(Vec::new()) };
+    let guild = &cast.groups[0];
     let run = Arc::new(Run {
+        stream: guild.channels().first().copied().unwrap_or(guild.id.stream()),
         bots: bots.expect("nothing has failed yet"),
         sites: Mutex::new(vec![cast.operators[0].clone()]),
         goes_forward: rounds == Rounds::Partitions
@@ -110,6 +124,9 @@ impl Run {
         lodger.register("lodger").await?;
         let handles = [&guild.handles[..], &[lodger.invited(&guild.link)]].concat();
         for handle in &handles {
+            if self.stream.is_channel() {
+                handle.follow(self.stream)?;
+            }
             handle.join(&guild.link, &NO_TAIL).await?;
         }
         self.views.lock().resize(handles.len(), BTreeMap::new());
@@ -156,23 +173,21 @@ impl Run {
         sleep(seconds(120)).await;
         Bot::judge_all(&self.bots, cast, &self.hints()).await?;
 
-        let stream = guild.id.stream();
         for handle in &handles {
             cast.stage.vet(handle, handle.snapshot().await)?;
             self.repeat(handle).await?;
         }
-        let history = self.history().await?;
-        handles[0].audit(stream, 1, |_| {}).await?;
+        let history = self.history(self.stream).await?;
+        handles[0].audit(self.stream, 1, |_| {}).await?;
         sleep(seconds(10)).await;
         record.add("commits", history.len() as u64);
         self.judge(&history);
         Ok(())
     }
 
-    /// Of the group-wide stream.
-    async fn history(&self) -> Result<Vec<Commit>, Error> {
+    async fn history(&self, stream: StreamId) -> Result<Vec<Commit>, Error> {
         let (founder, mut history) = (&self.cast.groups[0].handles[0], Vec::new());
-        let mut pages = founder.pages(founder.id().stream(), 0..u64::MAX, Direction::Forwards, 500);
+        let mut pages = founder.pages(stream, 0..u64::MAX, Direction::Forwards, 500);
         while let Some(page) = pages.next().await? {
             history.extend(page);
         }
@@ -291,7 +306,7 @@ impl Run {
                 .pause(0..if self.rounds == Rounds::Partitions { 10_000 } else { 1500 })
                 .await;
             let text = format!("{user}/{number}");
-            let sent = handle.send_text(handle.id().stream(), &text).await;
+            let sent = handle.send_text(self.stream, &text).await;
             if let Ok(receipt) = stage.vet(&handle, sent) {
                 self.see(receipt.position(), receipt.id());
                 self.receipted.lock().insert(text, receipt.position());
@@ -309,7 +324,7 @@ impl Run {
     async fn retract(&self, handle: &Group, text: String) {
         let Some(position) = self.receipted.lock().remove(&text) else { return };
         let stage = &self.cast.stage;
-        match stage.vet(handle, handle.retract(handle.id().stream(), position).await) {
+        match stage.vet(handle, handle.retract(self.stream, position).await) {
             Ok(_) => {
                 stage.record.count("retracted");
                 self.retracted.lock().push(text);
@@ -362,8 +377,8 @@ impl Run {
     fn take(&self, user: usize, event: Event) {
         let (record, view) = (&self.cast.stage.record, &mut self.views.lock()[user]);
         match event {
-            Event::Lost { stream, .. } | Event::Commits { stream, .. }
-                if stream != self.cast.groups[0].id.stream() => {}
+            Event::Lost { stream, .. } | Event::Commits { stream, .. } if stream != self.stream => {
+            }
             Event::Lost { positions, .. } => {
                 record.count("told of a lost cursor");
                 tracing::debug!("user {user} has lost {positions:x?}");

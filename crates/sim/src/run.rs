@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use crate::dice::{Dice, ms};
 use crate::plan::Plan;
-use crate::restores::{self, Rounds};
+use crate::restores::{self, Rounds, Writers};
 use crate::story::story;
 use crate::tails::Progress;
 use crate::{
@@ -53,17 +53,29 @@ pub fn run_with(seed: u64, focus: Option<&str>) -> Report {
 
 async fn simulate(seed: u64, focus: Option<&str>) -> Report {
     match focus {
-        Some("Restores") => return restores::simulate(seed, Rounds::Restores, false).await,
-        Some("Standbys") => return restores::simulate(seed, Rounds::Standbys, false).await,
-        Some("Rollbacks") => return restores::simulate(seed, Rounds::Rollbacks, false).await,
-        Some("Partitions") => return restores::simulate(seed, Rounds::Partitions, false).await,
+        Some("Restores") => {
+            return restores::simulate(seed, Rounds::Restores, Writers::Users).await;
+        }
+        Some("Standbys") => {
+            return restores::simulate(seed, Rounds::Standbys, Writers::Users).await;
+        }
+        Some("Rollbacks") => {
+            return restores::simulate(seed, Rounds::Rollbacks, Writers::Users).await;
+        }
+        Some("Partitions") => {
+            return restores::simulate(seed, Rounds::Partitions, Writers::Users).await;
+        }
         _ => {}
+    }
+    if focus == Some("ChannelLosses") {
+        let rounds = [Rounds::Restores, Rounds::Standbys, Rounds::Partitions][seed as usize % 3];
+        return restores::simulate(seed, rounds, Writers::InAChannel).await;
     }
     if focus == Some("Outboxes") {
         return match seed % 3 {
             0 => story(seed, crate::outboxes::play).await,
-            1 => restores::simulate(seed, Rounds::Restores, true).await,
-            _ => restores::simulate(seed, Rounds::Standbys, true).await,
+            1 => restores::simulate(seed, Rounds::Restores, Writers::AlsoBots).await,
+            _ => restores::simulate(seed, Rounds::Standbys, Writers::AlsoBots).await,
         };
     }
     if focus == Some("Replays") {

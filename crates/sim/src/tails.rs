@@ -170,6 +170,7 @@ impl App {
                 }
             }
             Event::Offers => record.count("session: told of offers"),
+            Event::Channels => record.count("session: told of channels"),
             Event::Lost { .. } => record.violate(Rule::Saved, "a loss was declared".into()),
             Event::Reachable(true) | Event::Newest { .. } => {}
             Event::Reachable(false) => record.count("session: held through an outage"),

@@ -17,6 +17,9 @@ pub fn count(cast: &Cast, histories: &Histories, chains: &[Arc<Chain>]) {
         match entry.content {
             Content::Expire { .. } => record.count("history: retention purges"),
             Content::BeginChannel(_) => record.count("history: channels"),
+            Content::Timeout { .. } => record.count("history: timeouts"),
+            Content::KeepInvite { .. } => record.count("history: kept invites"),
+            Content::Join { .. } if entry.annex.pass.is_some() => record.count("history: passes"),
             Content::HandoffAborted { .. } => record.count("handoff: aborted after a copy"),
             Content::Message { .. } if entry.author == cast.adversary.dupe.public() => {
                 record.count("dupe: wrote a message");

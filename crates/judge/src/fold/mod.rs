@@ -136,6 +136,7 @@ impl<'a> State<'a> {
             invites: digest(&self.invites_root.root()),
             channels: digest(&self.channels.root.root()),
             timeouts: digest(&self.timeouts_root.root()),
+            is_previewed: self.settings.rules.previewed,
         }
     }
 

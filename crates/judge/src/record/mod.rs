@@ -14,7 +14,7 @@ pub use facts::{
     ChannelFact, Fact, Invite, Key, Keys, Names, Profile, Role, Setting, Slot, Stated,
 };
 pub use reads::{
-    Attestation, Expect, Listing, Mode, ReadKind, Run, RunBuilder, Snapshot, Values, View,
+    Attestation, Expect, Listing, Mode, Preview, ReadKind, Run, RunBuilder, Snapshot, Values, View,
 };
 use serde::{Deserialize, Serialize};
 pub use starting::{Bits, StartingStream};
@@ -185,6 +185,8 @@ pub struct Record {
     pub snapshots: Vec<Snapshot>,
     pub runs: Vec<Run>,
     pub listings: Vec<Listing>,
+    #[serde(default)]
+    pub previews: Vec<Preview>,
     pub chains: Vec<Chain>,
     pub sightings: Vec<Sighting>,
     pub disclosures: Vec<Disclosure>,
@@ -209,7 +211,7 @@ impl Record {
             ($($list:ident),*) => { $(self.$list.append(&mut other.$list);)* };
         }
         append!(writes, snapshots, runs, listings, chains, sightings, disclosures, complaints);
-        append!(final_streams, final_groups, claims, lost_snapshots, lost_entries);
+        append!(final_streams, final_groups, claims, lost_snapshots, lost_entries, previews);
         self.skew = self.skew.max(other.skew);
         self.is_partial |= other.is_partial;
     }

@@ -44,6 +44,7 @@ pub struct Values {
     pub invites: Digest,
     pub channels: Digest,
     pub timeouts: Digest,
+    pub is_previewed: bool,
 }
 
 /// One stream in a snapshot.
@@ -69,6 +70,18 @@ pub struct Listing {
     pub head_id: Digest,
     /// The root of the rows that were listed.
     pub roster: Digest,
+}
+
+/// What someone was shown of a group by an invite alone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Preview {
+    pub reader: UserNumber,
+    pub stream: StreamNumber,
+    pub began: Micros,
+    pub received: Micros,
+    pub head: u64,
+    pub head_id: Digest,
+    pub members: u32,
 }
 
 /// Where a run had to meet what its reader already held.

@@ -148,6 +148,7 @@ impl Record {
             snapshot.views.iter().for_each(|view| note(view.stream, snapshot.received, view.head));
         }
         self.listings.iter().for_each(|one| note(one.stream, one.received, one.head));
+        self.previews.iter().for_each(|one| note(one.stream, one.received, one.head));
         for run in &self.runs {
             run.mark.inspect(|mark| note(run.stream, run.ended, mark.0));
         }
@@ -171,6 +172,7 @@ impl<'a> Judge<'a> {
         judge.check_final_streams();
         judge.check_snapshots();
         judge.check_listings();
+        judge.check_previews();
         judge.check_runs();
         judge.check_chains();
         judge.check_claims();

@@ -6,8 +6,8 @@ use super::{Evidence, Judge, Subject};
 use crate::Rule;
 use crate::model::Stay;
 use crate::record::{
-    Attestation, Digest, GroupNumber, Listing, Micros, Motive, Snapshot, StreamNumber, UserNumber,
-    Values, View,
+    Attestation, Digest, GroupNumber, Listing, Micros, Motive, Preview, Snapshot, StreamNumber,
+    UserNumber, Values, View,
 };
 
 /// A commit that was sent only after another had been saved.
@@ -97,11 +97,11 @@ impl Judge<'_> {
         self.check(Rule::Authority, tenure >= tenure_known, subject, problem);
     }
 
-    /// Checks a head that was signed as current for a member. Returns the fold's values there.
-    fn check_head(
+    /// Checks a head that was signed as current. Returns the fold's values there.
+    fn check_current(
         &mut self,
         subject: Subject,
-        (reader, began): (UserNumber, Micros),
+        began: Micros,
         (stream, head, id): (StreamNumber, u64, Digest),
     ) -> Option<Values> {
         let model = self.evidence.stream(stream);
@@ -109,7 +109,18 @@ impl Judge<'_> {
         let saved = model.saved_before(began - self.evidence.record.skew).unwrap_or(0);
         let problem = format_args!("stream {stream} was shown at {head}, after {saved} was saved");
         self.check(Rule::Current, head >= saved, subject, problem);
-        let values = model.values(head)?;
+        model.values(head)
+    }
+
+    /// The same, for a head that only a member may be shown.
+    fn check_head(
+        &mut self,
+        subject: Subject,
+        (reader, began): (UserNumber, Micros),
+        (stream, head, id): (StreamNumber, u64, Digest),
+    ) -> Option<Values> {
+        let values = self.check_current(subject, began, (stream, head, id))?;
+        let model = self.evidence.stream(stream);
         let problem = format_args!("stream {stream} at {head} was shown to a stranger");
         self.check(Rule::Private, model.stay_at(reader, head).is_some(), subject, problem);
         Some(values)
@@ -142,6 +153,20 @@ impl Judge<'_> {
             {
                 let problem = format_args!("a false roster of stream {stream} at {head}");
                 self.check(Rule::Fold, roster == folded.roster, subject, problem);
+            }
+        }
+    }
+
+    pub(super) fn check_previews(&mut self) {
+        let evidence = self.evidence;
+        for preview in &evidence.record.previews {
+            let Preview { reader, stream, began, received, head, head_id, members } = *preview;
+            let subject = evidence.subject(reader, stream, received);
+            if let Some(folded) = self.check_current(subject, began, (stream, head, head_id)) {
+                let problem = format_args!("a preview at {head}, where the owner allows none");
+                self.check(Rule::Private, folded.is_previewed, subject, problem);
+                let problem = format_args!("a preview at {head} shows {members} members");
+                self.check(Rule::Fold, members == folded.members, subject, problem);
             }
         }
     }

@@ -105,7 +105,7 @@ impl Run {
         let (stage, own) = (&self.cast.stage, self.authority());
         let standby = stage.dice.pick(&self.others());
         self.appoint(&standby).await;
-        let history = self.insist(|_| self.history()).await;
+        let history = self.insist(|owner| self.history(owner.id().stream())).await;
         let (chain, before) = (self.chain(), self.streams_of_each().await);
         own.replicas().for_each(|replica| own.kill(replica));
         sleep(seconds(stage.dice.pick(&[1, u64::from(DEADLINE_S_MAX) + 30]))).await;

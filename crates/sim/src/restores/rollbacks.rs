@@ -44,7 +44,7 @@ impl Run {
         }
         start(&site);
         let text = format!("started/{}", self.chain().records().len());
-        let sent = founder.send_text(founder.id().stream(), &text).await;
+        let sent = founder.send_text(self.stream, &text).await;
         match stage.vet(founder, sent) {
             Ok(receipt) if !is_held(&site) => self.see(receipt.position(), receipt.id()),
             other => {

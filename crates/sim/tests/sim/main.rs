@@ -3,6 +3,7 @@
 mod blind_spots;
 mod channels;
 mod crowd;
+mod door;
 mod fronts;
 mod outboxes;
 mod planted;

@@ -93,6 +93,29 @@ fn a_false_or_old_roster_is_caught() {
 }
 
 #[test]
+fn a_forbidden_or_false_preview_is_caught() {
+    let look = |extra| {
+        move |history: &mut History| {
+            let View { head, head_id, values, .. } = history.view(JOINER, GROUPWIDE, 12);
+            let (began, received, members) = (at(3.5), at(3.6), values.members + extra);
+            let (reader, stream) = (JOINER + 2, GROUPWIDE);
+            let preview = guildhall_judge::record::Preview {
+                reader,
+                stream,
+                began,
+                received,
+                head,
+                head_id,
+                members,
+            };
+            history.record.answers.previews.push(preview);
+        }
+    };
+    plant(&[Allowed], look(0));
+    plant(&[Fold, Allowed], look(1));
+}
+
+#[test]
 fn a_false_id_in_the_middle_of_a_run_is_caught() {
     plant(&[NoFork], |history| history.record.answers.runs[1].id_sum ^= 1);
 }
