@@ -49,6 +49,13 @@ suspend fun story(server: String) {
     val page = group.page(group.id(), group.streams().single().readable, 2u, backwards = true)
     check(page.commits.map { it.content } == listOf(Content.Text("live"), Content.Text("while away")))
     check(hall.member(hall.id(), keys.user()) == Member("Ada", Role.MEMBER))
+    hall.timeOut(keys.user(), 600u)
+    check(group.timeouts().single().until == hall.timeoutOf(keys.user()))
+    hall.allowPreview(true)
+    val guest = Keys.generate()
+    val pass = passFor(hall.lastingInvite(), guest.user(), (System.currentTimeMillis() / 1000 + 600).toUInt())
+    check(Client(guest, "Ben").preview(pass) == Preview("Hall", "", 2u))
+    Client(guest, "Ben").join(pass, Storage.custom(Memory()), chat).stop()
     check(runCatching { group.accept("nonsense") }.exceptionOrNull() is GuildhallException.Invalid)
     check(runCatching { hall.leave(hall.id()) }.exceptionOrNull() is GuildhallException.Refused)
 }

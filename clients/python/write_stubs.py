@@ -34,8 +34,8 @@ def typed(it: inspect.Parameter) -> str:
 
 
 def declaration(name: str, function: Any, first: str = "self") -> str:
-    signature, parts = inspect.signature(function), [first]
-    for it in list(signature.parameters.values())[1:]:
+    signature, parts = inspect.signature(function), [first] if first else []
+    for it in list(signature.parameters.values())[len(parts) :]:
         if it.kind is it.KEYWORD_ONLY and "*" not in parts:
             parts.append("*")
         parts.append(typed(it) + ("" if it.default is it.empty else " = ..."))
@@ -74,4 +74,5 @@ def stub(name: str, kind: type, base: str = "") -> Iterator[str]:
 native = importlib.import_module("guildhall._native.guildhall")
 print(START)
 for name in sorted(it for it in native.__all__ if not it.endswith(("Protocol", "Impl"))):
-    print(*stub(name, getattr(native, name)), "", sep="\n")
+    it = getattr(native, name)
+    print(*stub(name, it) if isinstance(it, type) else [declaration(name, it, "")], "", sep="\n")

@@ -6,6 +6,7 @@ import subprocess
 import sys
 import tempfile
 import threading
+import time
 import unittest
 from pathlib import Path
 
@@ -26,8 +27,9 @@ from guildhall import (
     Tail,
     View,
     each,
+    pass_for,
 )
-from server import Server, server
+from server import PROGRAM, Server, run, server
 
 HERE = Path(__file__).resolve().parent
 BOT = HERE.parent / "examples/tournament.py"
@@ -91,6 +93,46 @@ class Library(unittest.IsolatedAsyncioTestCase):
         owner = Client(Keys.generate(), "Olga")
         group = await owner.found(self.server.hint, "Hall", History.FULL, memory())
         return group, await group.invite()
+
+    async def test_a_gate_shows_a_preview_admits_once_and_times_out(self) -> None:
+        hall, _ = await self.found()
+        link, keys = await hall.lasting_invite(), Keys.generate()
+        ada, ticket = Client(keys, "Ada"), pass_for(link, keys.user(), int(time.time()) + 600)
+        self.assertIsNone(await ada.preview(ticket))
+        await hall.allow_preview(True)
+        shown = await ada.preview(ticket)
+        self.assertEqual(shown and (shown.name, shown.topic, shown.members), ("Hall", "", 1))
+        with self.assertRaises(GuildhallError.Invalid):
+            pass_for(ticket, keys.user(), 0)
+        with self.assertRaisesRegex(GuildhallError.Refused, "the pass is not valid"):
+            await Client(Keys.generate(), "Mallory").join(ticket, memory(), CHAT)
+
+        group = (await ada.join(ticket, memory(), CHAT)).group()
+        await hall.time_out(keys.user(), 600)
+        [timeout] = await group.timeouts()
+        self.assertEqual(await group.timeout_of(timeout.user), timeout.until)
+        with self.assertRaisesRegex(GuildhallError.NotSent, "timed you out"):
+            await post(group, "spam")
+        await hall.time_out(keys.user(), 0)
+        await post(group, "sorry")
+        await group.leave(group.id())
+        with self.assertRaisesRegex(GuildhallError.Refused, "the pass is not valid"):
+            await ada.join(ticket, memory(), CHAT)
+        await hall.revoke(link)
+        with self.assertRaisesRegex(GuildhallError.Refused, "the invite is not valid"):
+            await ada.preview(link)
+
+    async def test_the_phrase_restores_a_user_with_their_groups(self) -> None:
+        (hall, link), keys = await self.found(), Keys.generate()
+        client = Client(keys, "Ben", home=self.server.hint)
+        await client.register("ben")
+        await client.join(link, memory(), CHAT)
+        listed = ""
+        while hall.id() not in listed:
+            with tempfile.TemporaryDirectory() as profile:
+                restore = [PROGRAM, "--profile", profile, "key", "restore", self.server.hint]
+                subprocess.run(restore, input=keys.phrase(), text=True, check=True)
+                listed = run("--profile", profile, "--json", "group", "list")
 
     async def test_a_reader_resumes_from_what_was_confirmed_and_persisted(self) -> None:
         hall, link = await self.found()

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use guildhall_client::{Error, Options};
 use guildhall_host::{Random, SystemRandom};
 use guildhall_net::{NetOptions, system_host};
-use guildhall_protocol::{Hint, InviteLink, Keyring, Policy, SecretKey, decode, encode};
+use guildhall_protocol::{Hint, Keyring, Policy, Refusal, SecretKey, decode, encode};
 
+use crate::door::{Preview, link_of};
 use crate::error::{Result, invalid, parse};
 use crate::group::Group;
 use crate::runtime::{RUNTIME, run};
@@ -70,6 +71,13 @@ impl From<History> for Policy {
     }
 }
 
+/// If that fails, the next run asks again.
+fn deposit_aside(group: guildhall_client::Group) -> guildhall_client::Group {
+    let listed = [group.clone()];
+    RUNTIME.spawn(async move { listed[0].client().deposit_groups(&listed).await });
+    group
+}
+
 /// One user on one device.
 #[derive(uniffi::Object)]
 pub struct Client(guildhall_client::Client);
@@ -93,27 +101,48 @@ impl Client {
         Ok(Self(guildhall_client::Client::new(keys.0.clone(), environment, options)))
     }
 
-    /// Opens an account at the home, with its operator's `token` if that needs one.
+    /// Opens an account at the home, with its operator's `token` if that needs one. From then on the
+    /// recovery phrase restores the user there.
     #[uniffi::method(default(token = None))]
     pub async fn register(&self, handle: String, token: Option<String>) -> Result<()> {
         let client = self.0.clone();
         Ok(run(async move {
             match token {
-                Some(token) => client.register_with_token(&handle, &token).await,
-                None => client.register(&handle).await,
+                Some(token) => client.register_with_token(&handle, &token).await?,
+                None => client.register(&handle).await?,
             }
+            client.deposit(&handle, &[]).await
         })
         .await?)
     }
 
-    /// Joins by an invite link, and returns with verified state, the first screen and an open tail.
+    /// Returns once the home lists `group` for the recovery phrase. `join`, `found` and `load` each
+    /// ask for that too, and do not wait.
+    pub async fn deposit(&self, group: &Group) -> Result<()> {
+        let (client, group) = (self.0.clone(), group.0.clone());
+        Ok(run(async move { client.deposit_groups(&[group]).await }).await?)
+    }
+
+    /// The name, the topic and the size of a link's group, or nothing if the link works and the owner
+    /// shows nothing. It joins nothing, and is refused as a join would be.
+    pub async fn preview(&self, link: &str) -> Result<Option<Preview>> {
+        let (client, link) = (self.0.clone(), link_of(link)?);
+        match run(async move { client.preview(&link).await }).await {
+            Err(Error::Refused(Refusal::NoPreview)) => Ok(None),
+            shown => Ok(Some(shown?.into())),
+        }
+    }
+
+    /// Joins by an invite link or a pass, and returns with verified state, the first screen and an open tail.
     /// It goes on from what `storage` has of the group. Joining again is harmless.
     pub async fn join(&self, link: &str, storage: &Storage, view: View) -> Result<Arc<Session>> {
-        let (link, view): (InviteLink, _) = (parse("invite link", link)?, view.into());
+        let (link, view) = (link_of(link)?, view.into());
         let (client, storage) = (self.0.clone(), storage.clone());
         run(async move {
             let group = client.open(storage, async { Ok(client.invited(&link)) }).await?;
-            Ok(Session::new(group.join(&link, &view).await?))
+            let session = group.join(&link, &view).await?;
+            deposit_aside(group);
+            Ok(Session::new(session))
         })
         .await
     }
@@ -130,7 +159,7 @@ impl Client {
         let (client, storage) = (self.0.clone(), storage.clone());
         run(async move {
             let founding = client.found(&server, &name, history.into());
-            Ok(Group::new(client.open(storage, founding).await?))
+            Ok(Group::new(deposit_aside(client.open(storage, founding).await?)))
         })
         .await
     }
@@ -142,7 +171,7 @@ impl Client {
         match run(async move { client.open(storage, async { Err(Error::NotMember) }).await }).await
         {
             Err(Error::NotMember) => Ok(None),
-            opened => Ok(Some(Group::new(opened?))),
+            opened => Ok(Some(Group::new(deposit_aside(opened?)))),
         }
     }
 }

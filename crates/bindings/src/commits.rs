@@ -49,6 +49,11 @@ pub enum Content {
     Unban {
         user: String,
     },
+    /// Silences someone in all the group's streams. It goes in the group-wide one. 0 lifts it.
+    Timeout {
+        user: String,
+        for_s: u32,
+    },
     /// Any other content of the protocol, as the test vectors show it.
     Other {
         json: String,
@@ -69,6 +74,7 @@ impl From<&protocol::Content> for Content {
             Kick { user } => Self::Kick { user: user.to_string() },
             Ban { user } => Self::Ban { user: user.to_string() },
             Unban { user } => Self::Unban { user: user.to_string() },
+            &Timeout { user, for_s } => Self::Timeout { user: user.to_string(), for_s },
             other => Self::Other { json: serde_json::to_string(other).expect("it is plain data") },
         }
     }
@@ -90,6 +96,7 @@ impl TryFrom<Content> for protocol::Content {
             Content::Kick { user } => Self::Kick { user: key(user)? },
             Content::Ban { user } => Self::Ban { user: key(user)? },
             Content::Unban { user } => Self::Unban { user: key(user)? },
+            Content::Timeout { user, for_s } => Self::Timeout { user: key(user)?, for_s },
             Content::Other { json } => {
                 serde_json::from_str(&json).map_err(|cause| invalid("content", cause))?
             }

@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use guildhall_client::{self as client, Direction, Error};
-use guildhall_protocol::StreamId;
+use guildhall_protocol::{Rule, StreamId};
 
 use crate::client::History;
 use crate::commits::{Commit, Content, Member, Span, StreamState, commits};
+use crate::door::link_of;
 use crate::error::{Result, invalid, parse};
 use crate::outbox::Outbox;
 use crate::runtime::{RUNTIME, run};
@@ -32,6 +33,14 @@ pub struct Channel {
     pub id: String,
     pub name: String,
     pub is_archived: bool,
+}
+
+/// Someone who is silenced.
+#[derive(uniffi::Record)]
+pub struct Timeout {
+    pub user: String,
+    /// In seconds since 1970.
+    pub until: u32,
 }
 
 /// A place in a circle, which the user can accept or decline.
@@ -156,6 +165,45 @@ impl Group {
             (streams.collect::<Result<Vec<_>>>()?, Duration::from_secs(valid_s.into()));
         let link = self.call(|group| async move { group.invite(&streams, valid, uses).await });
         Ok(link.await?.to_string())
+    }
+
+    /// For the owner: makes a link to the group that outlasts a change of their key, and of the owner.
+    #[uniffi::method(default(valid_s = 4294967295, uses = None))]
+    pub async fn lasting_invite(&self, valid_s: u32, uses: Option<u32>) -> Result<String> {
+        let valid = Duration::from_secs(valid_s.into());
+        let link = self.call(|group| async move { group.lasting_invite(valid, uses).await });
+        Ok(link.await?.to_string())
+    }
+
+    /// For a moderator: has a link, and every pass that was made from it, admit nobody.
+    pub async fn revoke(&self, link: &str) -> Result<()> {
+        let first = link_of(link)?.doors().into_iter().next();
+        let (stream, key) = first.ok_or_else(|| invalid("invite link", "it holds no invite"))?;
+        self.call(|group| async move { group.revoke(stream, key).await.map(drop) }).await
+    }
+
+    /// For the owner: whether a link shows the group's name, topic and size before a join.
+    pub async fn allow_preview(&self, is_allowed: bool) -> Result<()> {
+        let (stream, rule) = (self.0.id().stream(), Rule::Previewed(is_allowed));
+        self.call(|group| async move { group.write(stream, rule.into()).await.map(drop) }).await
+    }
+
+    /// For a moderator: silences someone in all the group's streams, for up to 30 days. 0 lifts that.
+    pub async fn time_out(&self, user: &str, for_s: u32) -> Result<()> {
+        let (user, length) = (parse("user", user)?, Duration::from_secs(for_s.into()));
+        self.call(|group| async move { group.time_out(user, length).await.map(drop) }).await
+    }
+
+    /// When a user's timeout ends, in seconds since 1970, if one is running.
+    pub async fn timeout_of(&self, user: &str) -> Result<Option<u32>> {
+        let user = parse("user", user)?;
+        self.call(|group| async move { group.timeout_of(user).await }).await
+    }
+
+    /// The timeouts that are running. The one that ends first comes first.
+    pub async fn timeouts(&self) -> Result<Vec<Timeout>> {
+        let all = self.call(|group| async move { group.timeouts().await }).await?;
+        Ok(all.into_iter().map(|(user, until)| Timeout { user: user.to_string(), until }).collect())
     }
 
     /// All the group's channels, in the order of their creation.

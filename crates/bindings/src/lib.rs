@@ -5,6 +5,7 @@
 
 mod client;
 mod commits;
+mod door;
 mod error;
 mod group;
 mod outbox;

@@ -63,6 +63,7 @@ pub enum Event {
     Handoff { server: String },
     Reachable { is_reachable: bool },
     Offers,
+    Channels,
 }
 
 impl Event {
@@ -92,6 +93,7 @@ impl Event {
             Handoff(tenure) => Self::Handoff { server: tenure.server.to_string() },
             Reachable(is_reachable) => Self::Reachable { is_reachable },
             Offers => Self::Offers,
+            Channels => Self::Channels,
         }
     }
 }

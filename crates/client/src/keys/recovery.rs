@@ -83,6 +83,11 @@ impl Client {
         self.list(Some(handle), groups).await
     }
 
+    /// The same, for a caller who does not know the handle.
+    pub async fn deposit_groups(&self, groups: &[Group]) -> Result<(), Error> {
+        self.list(None, groups).await
+    }
+
     pub(super) async fn list(&self, handle: Option<&str>, groups: &[Group]) -> Result<(), Error> {
         let Some(home) = &self.options().home else { return Ok(()) };
         let handle = handle.map(|it| Note::Handle(it.into()));

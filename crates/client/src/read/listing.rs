@@ -44,6 +44,11 @@ pub struct Roster {
 }
 
 impl Listings {
+    /// The same walk, from the row of `key` or where that would be.
+    pub(crate) fn starting_at(self, key: &PublicKey) -> Self {
+        Self { from: Some(guildhall_protocol::hash(guildhall_protocol::Tag::MapPath, key)), ..self }
+    }
+
     /// The next page, or `None` after the last. Safe to cancel.
     pub async fn next(&mut self) -> Result<Option<Placed<VerifiedListing>>, Error> {
         let group = &self.group;

@@ -21,6 +21,19 @@ impl Group {
         self.time_out(user, Duration::ZERO).await
     }
 
+    /// When the timeout of `user` ends by the [authority's time](Self::time), if one is running. It is proven.
+    pub async fn timeout_of(&self, user: PublicKey) -> Result<Option<Time>, Error> {
+        let page =
+            self.list(self.id().stream(), MapName::Timeouts, 1).starting_at(&user).next().await?;
+        let now = self.time().await?;
+        Ok(match page.as_ref().map(|it| it.rows()) {
+            Some(Rows::Timeouts(rows)) => {
+                rows.iter().find(|it| it.0 == user && now < it.1).map(|it| it.1)
+            }
+            _ => None,
+        })
+    }
+
     /// The timeouts that are running, proven, each with its end by the [authority's time](Self::time).
     /// The one that ends first comes first.
     pub async fn timeouts(&self) -> Result<Vec<(PublicKey, Time)>, Error> {

@@ -40,7 +40,16 @@ fn a_timeout_holds_in_every_stream_through_a_rejoin_and_every_copy_until_it_ends
                 assert_eq!(ada.group.timeouts().await, Ok(vec![(ada.id, until)]), "{after}");
             })
             .await;
+        let others = Vec::from_iter((0..20).map(|it| key_of(&format!("{it}")).public()));
+        for user in &others[..10] {
+            scene.owner.time_out(*user, seconds(60)).await.unwrap();
+        }
+        for (at, user) in others.iter().enumerate() {
+            assert_eq!(ada.group.timeout_of(*user).await.unwrap().is_some(), at < 10);
+        }
+        assert_eq!(ada.group.timeout_of(ada.id).await, Ok(Some(until)));
         sleep(seconds(900)).await;
+        assert_eq!(ada.group.timeout_of(ada.id).await, Ok(None));
         assert_eq!(ada.group.timeouts().await, Ok(Vec::new()));
         for stream in streams {
             post(&ada, stream).await.unwrap();
