@@ -38,6 +38,7 @@ export class Actions {
     offer("new-circle", mayCreate && (() => this.createCircle()));
     const moderates = isOpen && wide.role !== "Member";
     offer("new-channel", moderates && (() => this.createChannel(wide)));
+    byId("timelines").classList.toggle("moderated", Boolean(wide && wide.role !== "Member"));
     const row = shown?.channel;
     offer("change-channel", moderates && row && (() => this.changeChannel(shown.id, row)));
     if (shown && isChannel(shown.id)) {
@@ -88,11 +89,27 @@ export class Actions {
   private invite(wide: Place, shown: Place): void {
     const streams = wide.role === "Member" ? [shown.id] : [wide.id, shown.id];
     const who = wide.role === "Member" ? "Any member of the group who has" : "Anyone who has";
-    const words = element("div", "", `${who} the link can join `, quoted(shown.settings.name), " for 7 days.");
-    ask("Invite people", [words], "Make a link", async () => {
-      const value = new URL(`#${await this.group.invite(streams)}`, location.href).href;
+    const words = (time: string) =>
+      element("div", "", `${who} the link can join `, quoted(shown.settings.name), ` ${time}.`);
+    const { previewed } = wide.settings.rules;
+    const [isPreviewed, isLasting] = [checkbox(previewed), checkbox(false)];
+    const owners = [
+      labelled("All links show the group's name, topic and size", isPreviewed),
+      shown.id === wide.id ? labelled("This one lasts until it is revoked, even if my key changes", isLasting) : "",
+    ];
+    ask("Invite people", [words("for 7 days"), ...(wide.role === "Owner" ? owners : [])], "Make a link", async () => {
+      const { group } = this;
+      if (isPreviewed.checked !== previewed)
+        await group.set(group.id, { kind: "Rule", value: { kind: "Previewed", value: isPreviewed.checked } });
+      const made = isLasting.checked ? group.lastingInvite({ validForS: Infinity }) : group.invite(streams);
+      const value = new URL(`#${await made}`, location.href).href;
       const link = Object.assign(element("textarea", ""), { value, readOnly: true, rows: 5 });
-      ask("Invite people", [words, labelled("Link", link)], "Copy", () => navigator.clipboard.writeText(value));
+      ask(
+        "Invite people",
+        [words(isLasting.checked ? "until it is revoked" : "for 7 days"), labelled("Link", link)],
+        "Copy",
+        () => navigator.clipboard.writeText(value),
+      );
       link.select();
     });
   }

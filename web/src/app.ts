@@ -10,6 +10,7 @@ import { Keys } from "./keys.js";
 import { LostCommits, listed } from "./lost.js";
 import { showMe } from "./me.js";
 import { describeLoss, lastCopied } from "./notices.js";
+import { Preview } from "./preview.js";
 import { clearProblem, needsToken, showProblem } from "./problems.js";
 import { outlast } from "./retry.js";
 import { askToKeep, KeptGroup, loadGroup, loadGroups, loadName, recoverGroups, saveName } from "./storage.js";
@@ -131,11 +132,13 @@ function welcome(account: Account, keys: Keys, fragment: string): void {
   name.value = loadName();
   const groups = loadGroups().filter(({ end }) => !end);
   void new Unread(account.client(), account.home.web, byId("groups")).start();
+  const preview = new Preview(account, loadGroups().length > 0);
   if (groups.length > 0) byId("greeting").textContent = "Welcome back";
 
   byId("join").addEventListener("submit", async (event) => {
     event.preventDefault();
     clearProblem();
+    preview.stop();
     join.disabled = true;
     try {
       const link = parseLink(invite.value);
@@ -150,8 +153,12 @@ function welcome(account: Account, keys: Keys, fragment: string): void {
 
   /** A join does not change a member's name, so they are not asked for one. */
   const fitForm = () => {
-    name.disabled = groups.some(({ id }) => id === groupOf(invite.value));
+    const link = linkIn(invite.value);
+    name.disabled = groups.some(({ id }) => id === link?.group);
     byId("name-field").hidden = name.disabled;
+    // A link to a circle alone shows nothing.
+    const isToGroup = link && (link.pass?.proofs[0]?.stream ?? link.invites[0]?.[0]) === link.group;
+    void preview.show(isToGroup && !name.disabled ? link : null);
   };
   invite.addEventListener("input", fitForm);
 
@@ -169,9 +176,9 @@ function welcome(account: Account, keys: Keys, fragment: string): void {
   (name.disabled ? join : name).focus();
 }
 
-function groupOf(pasted: string): string | null {
+function linkIn(pasted: string): InviteLink | null {
   try {
-    return parseLink(pasted).group;
+    return parseLink(pasted);
   } catch {
     return null;
   }

@@ -30,6 +30,7 @@ import type { RowContext } from "./rows.js";
 import type { KeptGroup } from "./storage.js";
 import { StreamButton } from "./stream-button.js";
 import { Timeline } from "./timeline.js";
+import { Timeouts } from "./timeouts.js";
 import { lastTold, noteTold } from "./told-losses.js";
 import { Unread } from "./unread.js";
 
@@ -84,6 +85,7 @@ export class Hall {
         this.drawActions();
       },
     );
+    const timeouts = new Timeouts(group, me, this.people, this.notices);
     this.selected = group.id;
     this.context = {
       me,
@@ -91,6 +93,7 @@ export class Hall {
       people: this.people,
       serverOf: (tenure) => group.chain?.tenures[tenure]?.server,
       retract: (commit) => this.pending.retract(commit),
+      timeOut: (user) => void timeouts.offer(user),
     };
     this.composer = new Composer(me, group.id, (stream, text) => this.send(stream, text));
     this.liveness = new Liveness(checks, () => account.register(client));

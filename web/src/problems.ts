@@ -7,6 +7,8 @@ const OUTAGE = "No server could answer for this group. Try again in a moment.";
 const REFUSALS: Partial<Record<Refusal, string>> = {
   InviteInvalid: "This invite has expired, is used up or was revoked, or is closed to you for now. Ask for a new one.",
   WrongKey: "The key in this browser has been replaced. Restore from your recovery phrase to go on.",
+  PassInvalid: "This pass is used, has expired, or is for another key than this browser's. Ask for a new one.",
+  TimedOut: "A moderator has timed you out.",
   Banned: "You are banned from this group.",
   NoAccess: "You are not a member here. Unless you are banned, an invite lets you in.",
 };

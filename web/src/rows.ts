@@ -11,6 +11,7 @@ export interface RowContext {
   readonly checks: Checks;
   serverOf(tenure: number): Key | undefined;
   retract(commit: Commit): void;
+  timeOut(user: Key): void;
 }
 
 type Words = (Node | string)[];
@@ -66,12 +67,13 @@ export function commitRow(commit: Commit, context: RowContext): HTMLElement {
     element("div", "author", people.label(author), tag),
     text,
   );
-  if (author === context.me) {
-    const retract = button("link retract", () => context.retract(commit), "Retract");
-    shown.append(retract);
-    // So that a tap shows the button.
-    shown.tabIndex = -1;
-  }
+  shown.append(
+    author === context.me
+      ? button("link retract", () => context.retract(commit), "Retract")
+      : button("link time-out", () => context.timeOut(author), "Time out"),
+  );
+  // So that a tap shows the button.
+  shown.tabIndex = -1;
   return shown;
 }
 
