@@ -102,3 +102,25 @@ for (const mode of ["Full", "Messages"] as const)
     await moe.sendText(help, "secret");
     assert.deepEqual(await until(session, (event) => event.kind === "StreamRemoved" && event.stream === help), []);
   });
+
+test("each channel has its own mode, and a change of the list is told", { timeout: 120_000 }, async () => {
+  const { link, moe } = await moderated("Moded");
+  const [news, quiet] = [await createChannel(moe, "news", "Full"), await createChannel(moe, "quiet", "Full")];
+  const { group } = await join(link, "bob");
+  group.followChannel(news);
+  group.followChannel(quiet, "Heads");
+  const session = await group.resume();
+  await until(session, ({ kind }) => assert.notEqual(kind, "Channels") ?? kind === "CaughtUp");
+  const { position } = await moe.sendText(quiet, "only counted");
+  const isCounted = (event: Event) => event.kind === "Commits" && event.stream === quiet && event.end > position;
+  assert.deepEqual(await until(session, isCounted), []);
+  await moe.sendText(news, "read");
+  assert.deepEqual(await until(session, has("read")), ["read"]);
+  group.followChannel(quiet, "Messages");
+  assert.deepEqual(await until(session, ({ kind }) => kind === "CaughtUp"), ["only counted"]);
+
+  await renameChannel(moe, news, "olds");
+  await until(session, ({ kind }) => kind === "Channels");
+  assert.equal((await listChannels(group)).get(news)?.name, "olds");
+  session.close();
+});

@@ -2,6 +2,7 @@
 
 import { check } from "../lie.js";
 import { circleOf, markedPolicy } from "../rules/entry.js";
+import { hash } from "../rules/hashes.js";
 import { SecretKey } from "../rules/keys.js";
 import { LIMITS } from "../rules/limits.js";
 import { formatLink, type InviteLink, isValidHint, parseLink } from "../rules/link.js";
@@ -117,12 +118,12 @@ export abstract class MemberCalls {
 
   /**
    * As the owner, publishes an invite to the group that is the group's own: it outlasts a change of the owner's key, and
-   * of the owner. Any moderator can still pause or revoke it.
+   * of the owner. Any moderator can still pause or revoke it. By default it does not expire.
    */
   async lastingInvite(this: Group, options: InviteOptions = {}): Promise<string> {
     // Or a moderator's call would fail with an invite published.
     if ((await this.read(this.id, newest(0))).member.role !== "Owner") throw new Refused("NotAllowed");
-    const link = await this.invite([this.id], options);
+    const link = await this.invite([this.id], { validForS: 2 ** 32 - 1, ...options });
     await this.keepInvite(new SecretKey(parseLink(link).invites[0]?.[1]).public).catch((error) => {
       throw new PartlyDone(error);
     });
@@ -211,6 +212,15 @@ export abstract class MemberCalls {
 
   liftTimeout(this: Group, user: Key): Promise<Receipt> {
     return this.timeOut(user, 0);
+  }
+
+  /** When the timeout of `user` ends by the authority's `time`, if one is running. It is proven. */
+  async timeoutOf(this: Group, user: Key): Promise<number | null> {
+    const { value } = await this.parts.reader
+      .list(this.id, "Timeouts", never(), { from: hash.mapPath(user), rows: 1 })
+      .next();
+    const until = value?.rows.find(([key]) => key === user)?.[1] ?? 0;
+    return (await this.time()) < until ? until : null;
   }
 
   /** The timeouts that are running, proven, each with its end by the authority's `time`. The one that ends first comes first. */

@@ -18,7 +18,7 @@ import type { Addressed, Content } from "../wire/entries.js";
 import { type Offer, type Refusal, toldTurn } from "../wire/frames.js";
 import type { Position } from "../wire/numbers.js";
 import { type Card, Hint } from "../wire/records.js";
-import type { MapName, Watch, Window } from "../wire/requests.js";
+import { type MapName, TailMode, type Watch, type Window } from "../wire/requests.js";
 import { Hash, Key, type Member, type Signed } from "../wire/state.js";
 import { servedAfter, takeChain } from "./branches.js";
 import { Courier } from "./courier/courier.js";
@@ -301,20 +301,27 @@ export class Group extends OwnerCalls {
     return this.parts.reader.channels;
   }
 
-  /** Adds to `followed`. An open session goes on with a new snapshot. It is saved once a session has had the channel. */
-  followChannel(channel: Hash): void {
-    const { channels } = this.parts.reader;
+  /**
+   * Adds to `followed`. An open session goes on with a new snapshot. It is saved once a session has had the channel.
+   * With a `mode`, which is not saved, a tail has that one there, whatever it has elsewhere.
+   */
+  followChannel(channel: Hash, mode?: TailMode): void {
+    const { channels, modes } = this.parts.reader;
     encode(Hash, channel);
     if (!isChannel(channel)) throw new Refused("Misplaced");
-    if (channels.has(channel)) return;
-    if (channels.size >= LIMITS.channels) throw new Refused("TooLarge");
+    if (mode !== undefined) encode(TailMode, mode);
+    if (channels.has(channel) && modes.get(channel) === mode) return;
+    if (!channels.has(channel) && channels.size >= LIMITS.channels) throw new Refused("TooLarge");
     channels.add(channel);
+    if (mode) modes.set(channel, mode);
+    else modes.delete(channel);
     this.parts.renew?.();
   }
 
   /** Undoes `followChannel`. An open session tells it as `StreamRemoved`. */
   unfollowChannel(channel: Hash): void {
     if (!this.parts.reader.channels.delete(channel)) return;
+    this.parts.reader.modes.delete(channel);
     this.parts.cursors.leave(channel);
     this.parts.renew?.();
   }

@@ -20,7 +20,7 @@ import type { VerifiedStatement } from "../verify/statement.js";
 import type { Head } from "../wire/entries.js";
 import type { Precedents } from "../wire/evidence.js";
 import { type Frame, type Offer, SNAPSHOT_STREAMS_MAX } from "../wire/frames.js";
-import type { Ask, MapName, Operation, Window } from "../wire/requests.js";
+import type { Ask, MapName, Operation, TailMode, Window } from "../wire/requests.js";
 import { type Hash, type Key, type Member, ZERO } from "../wire/state.js";
 import { admitterTo } from "./admissions.js";
 import { GroupCursors } from "./cursors.js";
@@ -60,6 +60,8 @@ export class GroupReader {
   private readonly unasked = new Set<Hash>();
   /** The channels that each open asks for. */
   readonly channels = new Set<Hash>();
+  /** Those whose tail has a mode of its own. */
+  readonly modes = new Map<Hash, TailMode>();
   /** For each stream whose floor has been checked, the user's admission. */
   private readonly admitted = new Map<Hash, bigint>();
   /** The user's admission to the group, if that is known well enough for their floors in channels. */
@@ -153,7 +155,9 @@ export class GroupReader {
 
   /** One request. Receipts are not checked. */
   private snapshotOf({ expected, windowOf, joins, tail }: Opening, terms: Terms): Promise<Won<Reply<Snapshot>>> {
-    const channels = [...this.channels].sort().map((channel) => [channel, tail ?? "Full"] as const);
+    const channels = [...this.channels]
+      .sort()
+      .map((channel) => [channel, (tail && (this.modes.get(channel) ?? tail)) ?? "Full"] as const);
     const own = () => [...new Set([...this.heads.keys(), ...expected])].filter((stream) => !isChannel(stream));
     const wants = () => [...own(), ...channels.map(([id]) => id)].map((stream) => this.want(stream, windowOf(stream)));
     return this.snapshot(
@@ -416,10 +420,11 @@ export class GroupReader {
     stream: Hash,
     map: Name,
     signal: AbortSignal,
+    { from = ZERO, rows = LISTING_ROWS } = {},
   ): AsyncGenerator<{ rows: readonly Row<MapValues[Name]>[]; numbering: Numbering }, void> {
-    let next: Hash | null = ZERO;
+    let next: Hash | null = from;
     while (next !== null) {
-      const operation: Operation = { kind: "List", stream, map, from: next, rows: LISTING_ROWS };
+      const operation: Operation = { kind: "List", stream, map, from: next, rows };
       const [held, { breaks }] = [this.heads.get(stream), this.requester];
       const promised = [...this.requester.ledger.receipts.of(stream), ...(held ? [held] : [])];
       const verify = (chain: Chain, ask: Ask, frame: Frame) => {

@@ -79,6 +79,8 @@ export type Event =
   | { readonly kind: "Reachable"; readonly isReachable: boolean }
   /** The user's `offers()` have changed, or they had some at the last snapshot. */
   | { readonly kind: "Offers" }
+  /** The list of channels has changed since the session last showed the group's state. See `listChannels`. */
+  | { readonly kind: "Channels" }
   /** The tail broke, or could not be opened. It is being tried again. */
   | { readonly kind: "Reconnecting"; readonly cause: unknown };
 
@@ -151,6 +153,11 @@ export class Follower {
   private isReachable = true;
   private readonly cursors: SessionCursors;
   private readonly mode: TailMode;
+  /** The channels that had a mode of their own at the last opening. */
+  private modes: ReadonlyMap<Hash, TailMode> = new Map();
+  /** The root of the list of channels that the application was last shown. */
+  private channelsRoot: Hash | undefined;
+  /** The first screen in a light mode. */
   private readonly screen: Window;
   private readonly isNewestFirst: boolean;
   private readonly followed = new Map<Hash, StreamState>();
@@ -172,8 +179,8 @@ export class Follower {
     this.cursors = parts.cursors.openSession();
     this.lost = new LostRanges(this.cursors, parts.cursors);
     this.mode = view.mode ?? "Full";
-    this.screen = (this.mode === "Full" ? newest : newestMessages)(view.screen ?? 50);
-    this.isNewestFirst = (view.newestFirst ?? false) && this.mode !== "Heads";
+    this.screen = newestMessages(view.screen ?? 50);
+    this.isNewestFirst = view.newestFirst ?? false;
     this.spotChecks = new SpotChecks(parts, () => this.wake());
     parts.spotChecks = this.spotChecks;
     this.offers = new OfferWatch(reader, this.closed.signal, () => this.wake());
@@ -196,6 +203,7 @@ export class Follower {
   async open(joins: readonly Addressed[], terms: Omit<Terms, "signal"> = {}): Promise<Opened> {
     const { reader, directory } = this.parts;
     this.opened?.hangUp();
+    this.modes = new Map(reader.modes);
     const expected = [directory.group, ...joins.map(({ stream }) => stream)];
     let heardBytes = 0;
     const heard = (bytes: number) => {
@@ -217,9 +225,10 @@ export class Follower {
     this.announcedTenure ??= opened.value.chain.current.number;
     if (this.round.signal.aborted) opened.hangUp();
     this.screens.clear();
-    for (const view of skips(this.screen) ? opened.value.answer.streams : []) {
+    for (const view of opened.value.answer.streams) {
       const { stream } = view.state.head;
-      if (!this.cursors.get(stream)) this.screens.set(stream, await this.wholeScreen(view));
+      if (skips(this.screenOf(stream)) && !this.cursors.get(stream))
+        this.screens.set(stream, await this.wholeScreen(view));
     }
     return opened;
   }
@@ -278,29 +287,37 @@ export class Follower {
     };
   }
 
+  private modeOf(stream: Hash): TailMode {
+    return this.modes.get(stream) ?? this.mode;
+  }
+
+  private screenOf(stream: Hash): Window {
+    return this.modeOf(stream) === "Full" ? newest(this.screen.count) : this.screen;
+  }
+
   private windowOf(stream: Hash): Window {
-    const cursor = this.cursors.get(stream);
-    if (!cursor) return this.screen;
+    const [cursor, mode] = [this.cursors.get(stream), this.modeOf(stream)];
+    if (!cursor) return this.screenOf(stream);
     const share = Math.floor(GAP_SLOTS.together / this.cursors.count);
     const slots = Math.min(Math.max(share, GAP_SLOTS.least), GAP_SLOTS.most);
     // A cursor that is lost asks for the wrong page, and the gap is then read from the loss slot.
     const gap = {
-      start: this.parts.requester.losses.indexOf(stream, this.nextOf(cursor)),
-      count: this.mode === "Heads" ? 0 : slots,
+      start: this.parts.requester.losses.indexOf(stream, this.nextOf(stream, cursor)),
+      count: mode === "Heads" ? 0 : slots,
     };
-    return this.mode === "Messages" ? { kind: "MessagesFrom", ...gap, end: NO_END } : { kind: "From", ...gap };
+    return mode === "Messages" ? { kind: "MessagesFrom", ...gap, end: NO_END } : { kind: "From", ...gap };
   }
 
-  private nextOf({ commits, messages }: Cursor): bigint {
-    return this.mode === "Full" ? commits : messages;
+  private nextOf(stream: Hash, { commits, messages }: Cursor): bigint {
+    return this.modeOf(stream) === "Full" ? commits : messages;
   }
 
   /** Whether the stream's cursor is behind `start`, as after another call has given up a false history. */
   private wouldSkip(stream: Hash, start: Position): boolean {
     const cursor = this.cursors.get(stream);
     if (this.breaks !== this.parts.directory.breaks) return true;
-    if (this.mode === "Heads" || cursor === undefined) return false;
-    return this.parts.requester.losses.numbering(stream).renumbered(this.nextOf(cursor)) < start;
+    if (this.modeOf(stream) === "Heads" || cursor === undefined) return false;
+    return this.parts.requester.losses.numbering(stream).renumbered(this.nextOf(stream, cursor)) < start;
   }
 
   /** What `snapshot` shows to be lost of all that may have been delivered, and each stream that has newly lost a commit of the user's. */
@@ -399,7 +416,7 @@ export class Follower {
     { answer: snapshot, chain, breaks }: Reply<Snapshot>,
     isResumed: boolean,
   ): AsyncGenerator<Pending, boolean> {
-    const [{ cursors }, mode] = [this, pageMode(this.mode, isResumed)];
+    const { cursors } = this;
     this.spotChecks.settle();
     this.isSilent = false;
     yield* this.setUpstreamDown(false);
@@ -431,12 +448,16 @@ export class Follower {
       return { kind: "Snapshot", snapshot };
     };
     yield* this.announce();
-    const gaps = starts.filter(({ kind }) => this.isNewestFirst && kind !== "First");
+    yield* this.tellChannels();
+    const gaps = starts.filter(
+      ({ kind, view }) => this.isNewestFirst && kind !== "First" && this.modeOf(view.state.head.stream) !== "Heads",
+    );
     yield* newestOf(gaps, this.screen.count, this.parts.reader, this.round.signal);
     for (const { view, cursor } of starts) {
-      const [{ state, numbering }, screen] = [view, this.screens.get(view.state.head.stream)];
-      let next = this.nextOf(cursor);
-      if (this.mode === "Heads" && !(screen?.[0] && screen[0].position <= next)) continue;
+      const [{ state, numbering }, { stream }] = [view, view.state.head];
+      const [screen, mode] = [this.screens.get(stream), pageMode(this.modeOf(stream), isResumed)];
+      let next = this.nextOf(stream, cursor);
+      if (this.modeOf(stream) === "Heads" && !(screen?.[0] && screen[0].position <= next)) continue;
       // A screen skips purges. Those before the reader's time are owed to no session, and any other takes a gap's read.
       const parted = mode === "Full" ? undefined : lastAfterCounted(screen ?? []);
       const isShort = parted && (rejoined.has(parted.stream) || parted.position > view.firstJoined);
@@ -461,9 +482,9 @@ export class Follower {
 
   private start(view: StreamView): Start {
     const [{ cursors }, { member, numbering }, { stream, position }] = [this, view, view.state.head];
-    const screen = skips(this.screen)
+    const screen = skips(this.screenOf(stream))
       ? (this.screens.get(stream)?.[0]?.position ?? endOf(view))
-      : numbering.position(windowRange(this.screen, view.storedMember.floor, position + 1n).start);
+      : numbering.position(windowRange(this.screenOf(stream), view.storedMember.floor, position + 1n).start);
     const admission = { floor: member.floor, first: view.firstJoined, joined: member.joined, end: endOf(view) };
     return startOf(admission, renumbered(cursors.progress(stream), numbering), cursors.isResumed, screen);
   }
@@ -481,7 +502,7 @@ export class Follower {
     const read = (from: bigint, end: Position) =>
       this.parts.reader.pages(head.stream, from, end, this.round.signal, {
         isGap: true,
-        ofMessages: this.mode !== "Full",
+        ofMessages: this.modeOf(head.stream) !== "Full",
       });
     const [held, size] = [page.filter(({ position }) => position >= start), endOf(view)];
     const rest = numbering.position((held.at(-1)?.index ?? head.position) + 1n);
@@ -507,7 +528,7 @@ export class Follower {
     const [{ stream, position }, user] = [through, this.parts.user.key.public];
     // A page brings its first and last slot, whatever they hold.
     const isOwn = (commit: Commit) => admitterOf(commit, user) || (commit.entry && shutOutBy(commit.entry) === user);
-    const commits = brought.filter((commit) => this.mode === "Full" || !commit.isSkippable || isOwn(commit));
+    const commits = brought.filter((commit) => this.modeOf(stream) === "Full" || !commit.isSkippable || isOwn(commit));
     const before = this.cursors.get(stream) ?? cursorAt(start);
     const after = cursorAfter(before, mode, start, position + 1n, commits, state.numbering.jumps);
     this.cursors.move(stream, after);
@@ -518,6 +539,12 @@ export class Follower {
     const isTold = ({ isSkippable, entry }: Commit) => !isSkippable || (entry && shutOutBy(entry));
     const notices = commits.filter((commit) => !due.has(commit) && !isCounted(commit) && isTold(commit));
     return { kind: "Commits", stream, commits: [...due], notices, end: position + 1n, state };
+  }
+
+  private *tellChannels(): Generator<Event> {
+    const [told, root] = [this.channelsRoot, this.followed.get(this.parts.directory.group)?.tip.roots.channels];
+    this.channelsRoot = root ?? told;
+    if (told && root && root !== told) yield { kind: "Channels" };
   }
 
   private remove(stream: Hash): Event {
@@ -583,7 +610,9 @@ export class Follower {
 
       if (frame.kind === "Tail" && isSetAside(frame.statement.value.heads[0])) continue;
 
-      const { statement, commits, state } = await verifyTail(chain, this.mode, this.followed, frame);
+      const about = frame.kind === "Tail" ? frame.statement.value.heads[0] : undefined;
+      const mode = about ? this.modeOf(about.stream) : this.mode;
+      const { statement, commits, state } = await verifyTail(chain, mode, this.followed, frame);
       if (this.breaks !== directory.breaks) return;
       const { stream } = state.head;
       requester.ledger.record(chain, statement, commits);
@@ -597,11 +626,12 @@ export class Follower {
       if (this.wouldSkip(stream, start)) return;
       if (removal) {
         const last = commits.slice(0, commits.indexOf(removal) + 1);
-        yield () => this.deliver(this.mode, last, state, start, removal);
+        yield () => this.deliver(mode, last, state, start, removal);
         this.spotChecks.noteRemoval(headOfCommit(removal));
         const channels = stream === directory.group ? [...this.followed.keys()].filter(isChannel) : [];
         for (const ended of [stream, ...channels]) yield () => this.remove(ended);
-      } else if (start <= position) yield () => this.deliver(this.mode, commits, state, start, { stream, position });
+      } else if (start <= position) yield () => this.deliver(mode, commits, state, start, { stream, position });
+      yield* this.tellChannels();
     }
   }
 }

@@ -2,7 +2,7 @@
 
 use guildhall_protocol::{StreamId, TailMode, Window};
 
-use crate::{Error, Session};
+use crate::{Error, Event, Session};
 
 impl Session {
     /// [Follows](crate::Group::follow) `channel` from now on, in `mode` or else the session's. The next
@@ -31,6 +31,17 @@ impl Session {
     pub fn unfollow(&mut self, channel: StreamId) {
         self.group.unfollow(channel);
         self.renew();
+    }
+
+    /// Call it after each snapshot, and after each frame of the group-wide stream.
+    pub(super) fn tell_channels(&mut self) {
+        let wide = self.group.id().stream();
+        let followed = self.follower(wide).map(|it| it.tip());
+        let Some(tip) = followed.or(self.snapshot.stream(wide).map(|it| it.tip())) else { return };
+        let root = tip.roots().channels;
+        if self.channels_root.replace(root).is_some_and(|told| told != root) {
+            self.delivery.tell(Event::Channels);
+        }
     }
 
     /// Goes on with a new snapshot, of the channels that the group follows now.

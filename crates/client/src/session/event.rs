@@ -61,6 +61,9 @@ pub enum Event {
     Reachable(bool),
     /// The user's [offers](crate::Group::offers) have changed, or they had some at the last snapshot.
     Offers,
+    /// The list of [channels](crate::Group::channels) has changed since the session last showed the
+    /// group's state.
+    Channels,
 }
 
 /// See [`Event::Commits`].

@@ -20,7 +20,9 @@ use std::sync::Arc;
 
 use futures::future::RemoteHandle;
 use guildhall_protocol::verify::{Commit, Follower, VerifiedSnapshot, VerifiedStream};
-use guildhall_protocol::{Content, Entry, Head, Positions, Refusal, StreamId, TailMode, Window};
+use guildhall_protocol::{
+    Content, Entry, Hash, Head, Positions, Refusal, StreamId, TailMode, Window,
+};
 use tokio::time::Instant;
 
 use crate::parallel::spawn;
@@ -64,6 +66,8 @@ pub struct Session {
     gaps: Gaps,
     /// The first screens of the channels that have been followed since the last snapshot.
     screens: BTreeMap<StreamId, Window>,
+    /// The root of the list of channels that the application was last shown.
+    channels_root: Option<Hash>,
     tail: Option<Tail>,
     /// Runs by itself, so that cancelling [`Session::next`] loses no progress, and no server is
     /// blamed for the time in which the application did not read.
@@ -109,6 +113,7 @@ impl Session {
             newest: None,
             gaps: Gaps::default(),
             screens: BTreeMap::new(),
+            channels_root: None,
             opening: None,
             erasing: None,
             unread_since: now,
@@ -290,6 +295,7 @@ impl Session {
         // It names every stream's head, so all gaps share one copy.
         let statement = LazyCell::new(|| Arc::new(snapshot.statement().clone()));
         self.delivery.tell(Event::Snapshot(snapshot.clone()));
+        self.tell_channels();
         let mut newest = Vec::new();
         for (stream, page) in snapshot.streams().iter().zip(pages) {
             let (id, head) = (stream.id(), stream.signed_head());
@@ -410,7 +416,11 @@ impl Session {
 
     fn advanced(&mut self, head: Head, mut commits: Vec<Commit>) {
         let Some(index) = commits.iter().position(|commit| self.removes_user(commit)) else {
-            return self.deliver(head, commits, Origin::Tail);
+            self.deliver(head, commits, Origin::Tail);
+            if head.stream == self.group.id().stream() {
+                self.tell_channels();
+            }
+            return;
         };
         commits.truncate(index + 1);
         let removal = commits[index].header().head();

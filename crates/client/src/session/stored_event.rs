@@ -40,6 +40,7 @@ pub enum StoredEvent {
     },
     Reachable(bool),
     Offers,
+    Channels,
 }
 
 /// See [`VerifiedStream`].
@@ -102,6 +103,7 @@ impl From<&Event> for StoredEvent {
             }
             Event::Reachable(is_reachable) => Self::Reachable(is_reachable),
             Event::Offers => Self::Offers,
+            Event::Channels => Self::Channels,
         }
     }
 }

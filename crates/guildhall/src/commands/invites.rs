@@ -139,8 +139,9 @@ pub enum InviteCommand {
         /// Also invite to this circle. May be repeated
         #[arg(long, value_name = "CIRCLE")]
         with: Vec<String>,
-        /// How long it admits anyone
+        /// How long it admits anyone. With `--lasting`, the default is for good
         #[arg(long, value_name = "TIME", default_value = "7d", value_parser = values::duration)]
+        #[arg(default_value_if("lasting", "true", "49000d"))]
         expires: Duration,
         /// How many it admits [default: any number]
         #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]

@@ -113,6 +113,12 @@ impl Screen {
         output::print_aside(self.text(taken).await?).await
     }
 
+    /// In an outage, a channel stands without its name.
+    async fn name_channels(&mut self) {
+        let channels = self.group.channels().await.unwrap_or_default();
+        self.streams.extend(channels.into_iter().map(|(id, row)| (id, row.name)));
+    }
+
     async fn text(&mut self, Taken(event, start, is_doubtful): Taken) -> Outcome<String> {
         let output = self.output;
         let note = |line| {
@@ -127,9 +133,7 @@ impl Screen {
                 let own = crate::visit::own_streams(&snapshot);
                 self.streams.extend(own.map(|it| (it.id(), it.settings().name.clone())));
                 if !output.json && streams.clone().any(|it| !self.streams.contains_key(&it.id())) {
-                    // In an outage, a channel stands without its name.
-                    let channels = self.group.channels().await.unwrap_or_default();
-                    self.streams.extend(channels.into_iter().map(|(id, row)| (id, row.name)));
+                    self.name_channels().await;
                 }
                 String::new()
             }
@@ -137,6 +141,11 @@ impl Screen {
                 output.text(json!({ "event": "reachable", "reachable": is_reachable }), [""])
             }
             Event::Offers if output.json => output.text(json!({ "event": "offers" }), [""]),
+            Event::Channels if output.json => output.text(json!({ "event": "channels" }), [""]),
+            Event::Channels => {
+                self.name_channels().await;
+                String::new()
+            }
             Event::Reachable(true) => note("the authority is in reach again"),
             Event::Reachable(false) => note("the authority is out of reach; waiting"),
             Event::Offers => note("there is news of your offers; see the command `offers`"),

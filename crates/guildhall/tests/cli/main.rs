@@ -11,6 +11,7 @@ mod dead_connections;
 mod demo;
 mod exit_codes;
 mod fixture;
+mod front_door;
 mod fronts;
 mod governance;
 mod growing;

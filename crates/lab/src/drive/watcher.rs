@@ -193,7 +193,11 @@ impl Watcher {
                     .map(|stream| stream.tail.finish(world.clock.now()));
                 world.recorder.part().answers.runs.extend(runs.into_iter().flatten());
             }
-            Event::Reachable(_) | Event::Offers | Event::Newest { .. } | Event::Lost { .. } => {}
+            Event::Reachable(_)
+            | Event::Offers
+            | Event::Channels
+            | Event::Newest { .. }
+            | Event::Lost { .. } => {}
             Event::Handoff(tenure) => {
                 self.member.tenure_known = self.member.tenure_known.max(tenure.number)
             }

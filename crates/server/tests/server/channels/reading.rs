@@ -83,6 +83,31 @@ fn an_open_session_follows_and_unfollows_each_channel_in_its_own_mode() {
 }
 
 #[test]
+fn a_session_of_any_mode_tells_each_change_of_the_list_once() {
+    for mode in [TailMode::Full, TailMode::Messages, TailMode::Heads] {
+        run(async move {
+            let scene = Scene::new(Policy::Full).await;
+            let (news, bob) = (scene.channel(Policy::Full).await, scene.member().await);
+            let view = View { tail: Some(mode), ..View::default() };
+            let mut session = bob.group.resume(&view).await.unwrap();
+            let told = async |session: &mut _| {
+                let events = read_for(session, seconds(10)).await;
+                events.iter().filter(|it| matches!(it, Event::Channels)).count()
+            };
+            scene.post(scene.stream, "no change").await;
+            assert_eq!(told(&mut session).await, 0);
+            scene.owner.rename_channel(news, "olds").await.unwrap();
+            assert_eq!(told(&mut session).await, 1);
+            session.reconnect();
+            assert_eq!(told(&mut session).await, 0);
+            session.reconnect();
+            scene.channel(Policy::Full).await;
+            assert_eq!(told(&mut session).await, 1);
+        });
+    }
+}
+
+#[test]
 fn an_inbox_counts_the_followed_channels_by_their_names() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
