@@ -16,6 +16,7 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [One signed statement, and tails that always start at the snapshot](decisions/one-statement.md)
 - [Where a stream starts](decisions/where-a-stream-starts.md)
 - [Channels](decisions/channels.md)
+- [The front door: previews, passes, lasting links and timeouts](decisions/front-door.md)
 - [Format 2 of streams, and invites that die with their maker](decisions/format-2.md), in part superseded by [Stream format 3, data format 4 and wire 4](decisions/format-3.md)
 - [Stream format 3, data format 4 and wire 4](decisions/format-3.md)
 - [One signature for a join, and predecessors: neither enters the format](decisions/signing-together.md)

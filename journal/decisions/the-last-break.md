@@ -22,7 +22,8 @@ This release breaks once more, to formats that can grow, and takes in what chann
 | Shelved copies | An entrustment that outlasts a loss | A stopped server's shortfall | A copy that is veiled | Built |
 | [Feeds](feeds-by-the-pair.md) | | A beat for each log and standby | Tables of beats and of waypoints; a copy's line | Built |
 | [Going on](one-way-to-go-on.md) | A `LossOrder` of version 2 lasts for its appointment | `Reopen` bears the owner's clock and her risk; a reply about leases bears a time | A count of alarms; beaten branches among rivals | Built |
-| Passes, edits, reactions, imports | `Annex` ends in tagged bytes | | | Not built |
+| [The front door](front-door.md) | `Timeout`, `KeepInvite`, `Previewed`; a pass in `Annex`; the timeouts' root and the preview's in `Roots` | `Preview`; a listing of timeouts; links of version 4 | Timeouts, beside the channels | Built |
+| Edits, reactions, imports | `Annex` ends in tagged bytes | | | Not built |
 | Growth of the rest | Below | Below | One converter, below | Not built |
 | The compact roster | Same roots | | A new table for rows | Not built. It can come later by a switch, since a checkpoint is one replica's own. |
 
