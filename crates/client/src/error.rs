@@ -141,7 +141,10 @@ pub enum Error {
     #[error("that content is signed for the stream as it is now; write it directly")]
     CannotWait,
     /// The outbox has given an item up. An id that it does not have counts as discarded.
-    #[error("the outbox could not send it ({0:?}); retry or discard it")]
+    #[error("the outbox could not send it ({}); retry or discard it", match .0 {
+        Status::Refused(refusal) => refusal.to_string(),
+        other => format!("{other:?}"),
+    })]
     NotSent(Status),
     /// Nothing was sent, since whoever a [lost](crate::Group::lost) removal shut out could read it.
     #[error(
