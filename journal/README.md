@@ -193,6 +193,7 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [A lab that adds no load, and hides none](decisions/a-true-lab.md)
 - [A lab of many processes, and light tails](decisions/a-lab-of-many-processes.md)
 - [The lab on many machines](decisions/many-machines.md)
+- [A lab for opening night](decisions/a-lab-for-opening-night.md)
 - [A manual, and a reference beside it](decisions/the-manual.md)
 
 ## Runs
@@ -226,6 +227,6 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [Seeds, upgrades and testers' scripts, for 0.5.0](runs/seeds-upgrades-and-cases-of-0.5.0.md)
 - [What says less than in 0.4.0](runs/what-says-less.md)
 - [Are the changed tests of 0.7.0 as strict?](runs/changed-tests-of-0.7.0.md)
-- [The new features, mixed with each other and with faults](runs/features-mixed-with-faults.md)
+- [The new features, mixed with each other and with faults](runs/features-mixed-with-faults.md), and [a second mix](runs/a-second-mix-of-features-and-faults.md)
 - [A second reading of membership and leases](runs/a-second-reading-of-membership-and-leases.md)
 - [What is left of 0.7.0](runs/what-is-left-of-0.7.0.md)

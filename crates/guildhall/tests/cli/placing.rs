@@ -128,3 +128,25 @@ fn after_one_of_the_last_two_is_lost_the_server_goes_on_with_all_that_was_saved(
     assert_eq!(ada.messages("Guild"), ["saved", "again"]);
     ada.ok(&ember.command("status --wait 30s"));
 }
+
+#[test]
+#[should_panic(expected = "K1942: the user has lost their home")]
+fn a_user_follows_a_home_that_moves_one_replica_at_a_time() {
+    let world = World::new();
+    let mut home = Tables::new(&world);
+    home.list(&[(0, "a"), (1, "b"), (2, "c")]);
+    home.start(&[0, 1, 2]);
+    home.until_ready();
+    let (bob, mut hint) = (world.user("bob"), home.0.hint.clone());
+    hint.addresses.truncate(3);
+    bob.ok(&format!("register {hint} bob"));
+    for old in 0..2 {
+        home.list(&[(old + 1, "a"), (old + 2, "b"), (old + 3, "c")]);
+        home.start(&[old + 3]);
+        bob.ok(&home.command("server replicas"));
+        home.0.stop(old, Signal::TERM).unwrap();
+        bob.ok("key sync");
+    }
+    home.0.stop(2, Signal::TERM).unwrap();
+    assert_eq!(bob.run("key sync", b"").0, 0, "K1942: the user has lost their home");
+}
