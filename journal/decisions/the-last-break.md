@@ -24,7 +24,7 @@ This release breaks once more, to formats that can grow, and takes in what chann
 | [Going on](one-way-to-go-on.md) | A `LossOrder` of version 2 lasts for its appointment | `Reopen` bears the owner's clock and her risk; a reply about leases bears a time | A count of alarms; beaten branches among rivals | Built |
 | [The front door](front-door.md) | `Timeout`, `KeepInvite`, `Previewed`; a pass in `Annex`; the timeouts' root and the preview's in `Roots` | `Preview`; a listing of timeouts; links of version 4 | Timeouts, beside the channels | Built |
 | Edits, reactions, imports | `Annex` ends in tagged bytes | | | Not built |
-| Growth of the rest | Below | Below | One converter, below | Not built |
+| Growth of the rest | Below | Below | A switch for commands, and added rows, below | Built |
 | The compact roster | Same roots | | A new table for rows | Not built. It can come later by a switch, since a checkpoint is one replica's own. |
 
 ## How a structure grows

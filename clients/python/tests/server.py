@@ -36,7 +36,8 @@ class Server:
 
 
 @contextmanager
-def server() -> Iterator[Server]:
+def server(push: tuple[str, Path] | None = None) -> Iterator[Server]:
+    """`push` is a push service's host, and its certificate."""
     # An address of its own, so that no other test takes a port between its choice and its use.
     host = f"127.83.{os.getpid() >> 8 & 255}.{os.getpid() & 255}"
     with ExitStack() as stack:
@@ -48,11 +49,15 @@ def server() -> Iterator[Server]:
         place = ("--replicas", addresses, "--operator-port", operator_port)
         run("server", "init", directory, "--name", "ember", *place, *open_to_all)
         config = ("--config", str(directory / "guildhall.toml"))
-        replicas = []
+        replicas, env = [], dict(os.environ)
+        if push:
+            env["SSL_CERT_FILE"] = str(push[1])
+            with open(config[1], "a") as file:
+                file.write(f'[push]\nhosts = ["{push[0]}"]\ncontact = "mailto:o@example.org"\n')
         for number in "012":
             command = [PROGRAM, "serve", *config, "--replica", number]
             replicas.append(
-                stack.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL))
+                stack.enter_context(subprocess.Popen(command, env=env, stderr=subprocess.DEVNULL))
             )
             stack.callback(replicas[-1].kill)
         run("status", *config, "--wait", "120s")

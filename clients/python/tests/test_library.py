@@ -274,8 +274,8 @@ class Library(unittest.IsolatedAsyncioTestCase):
             await asyncio.sleep(0.05)
         for match, offer in enumerate(offers):
             await ada.accept(offer.circle)
-            for time in "12":
-                await ada.outbox().add_text(f"won {match} {time}", offer.circle, "!won")
+            for turn in "12":
+                await ada.outbox().add_text(f"won {match} {turn}", offer.circle, "!won")
             await ada.outbox().landed(f"won {match} 2")
             await kill_after(0.008 * match)
         results = 0

@@ -80,7 +80,7 @@ fn deposit_aside(group: guildhall_client::Group) -> guildhall_client::Group {
 
 /// One user on one device.
 #[derive(uniffi::Object)]
-pub struct Client(guildhall_client::Client);
+pub struct Client(pub(crate) guildhall_client::Client);
 
 #[uniffi::export]
 impl Client {

@@ -12,5 +12,6 @@ mod outbox;
 mod runtime;
 mod session;
 mod storage;
+mod wake_ups;
 
 uniffi::setup_scaffolding!("guildhall");
