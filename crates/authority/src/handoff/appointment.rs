@@ -11,12 +11,13 @@ use guildhall_protocol::{
 };
 use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
 use guildhall_replica::{Answer, COMMAND_BYTES, Floor, Load, bad_request};
+use tokio::time::{Instant, sleep};
 
 use super::mandate::check_admission;
 use crate::Authority;
 use crate::cosignatures::has_present_key;
 use crate::peers::Peer;
-use crate::rollback::begin_ticks;
+use crate::rollback::{WITNESS_WAIT, begin_ticks};
 
 /// Links `records`, whose last tenure must be the `caller`'s. Any server can call, so their
 /// signatures, of which there may be thousands, are left for last.
@@ -186,6 +187,14 @@ impl Authority {
             return Err(Problem::NotAllowed.into());
         }
         let copy = copy.filter(|it| shard.state.is_sound(it));
+        // Whoever is told that the copy is whole expects that it can be rescued.
+        let awaits_witness = || {
+            shard.view().leases.standbys.get(&group).is_some_and(|it| it.standby.awaits_witness())
+        };
+        let until = Instant::now() + WITNESS_WAIT;
+        while copy.is_some() && awaits_witness() && Instant::now() < until {
+            sleep(WITNESS_WAIT / 100).await;
+        }
         let (now, since) = (shard.log.latest_time(), shard.state.running_since.get().copied());
         let leases = &shard.view().leases;
         let row = leases

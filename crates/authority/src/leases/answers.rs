@@ -147,8 +147,12 @@ impl Authority {
                     LeaseStep::Witness { question: Question::Fence { attempt: Some(_), .. }, .. }
                 )
             };
-            let has_word = steps.iter().any(is_word);
-            log::commit(shard, steps).await.map(|()| has_word)
+            let (has_word, has_news) = (steps.iter().any(is_word), !steps.is_empty());
+            log::commit(shard, steps).await.map(|()| {
+                // A row that has changed may have a question of its own.
+                has_news.then(|| self.lines.wakes[number].notify_one());
+                has_word
+            })
         };
         let logs = replica.shards.iter().take(if is_witness { 1 } else { usize::MAX });
         let words =

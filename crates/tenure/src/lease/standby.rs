@@ -77,6 +77,12 @@ impl<W: Clone + PartialEq> Standby<W> {
         (is_bound && self.may_rescue()).then(|| self.terms.witnesses())
     }
 
+    /// Whether it is about to have a witness, if the others answer.
+    pub fn awaits_witness(&self) -> bool {
+        matches!(self.stage, Stage::New | Stage::Checking { .. })
+            || self.terms.witness.is_none() && self.terms.next.is_some()
+    }
+
     fn may_rescue(&self) -> bool {
         matches!(self.stage, Stage::Following | Stage::Orphaned)
     }

@@ -571,3 +571,18 @@ fn a_witness_or_a_standby_that_goes_back_is_told_so_by_its_own_witness_and_renew
         });
     }
 }
+
+/// K1821
+#[test]
+fn a_standby_can_rescue_as_soon_as_it_says_that_its_copy_is_whole() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (_home, standby) = (add_witness(&scene, "home").await, scene.site("standby").await);
+        scene.owner.set_standby(Some(&standby.hint())).await.unwrap();
+        while scene.owner.standby().await.unwrap().unwrap().lag.is_none() {
+            sleep(ms(1)).await;
+        }
+        scene.first.crash_all();
+        scene.owner.rescue(None).await.unwrap();
+    });
+}
