@@ -3,6 +3,7 @@
 import { type Addressed, type Content, SecretKey } from "guildhall";
 import type { Dice } from "./dice.js";
 import type { Founder } from "./founder.js";
+import { jumpsIn } from "./indexes.js";
 import { tapped } from "./observe.js";
 import { run } from "./program.js";
 import { type Fact, type Note, now, short } from "./record.js";
@@ -22,7 +23,8 @@ interface Line {
 export class LargeGroup {
   private readonly members: SecretKey[] = [];
   private readonly circles: string[] = [];
-  private size = 0;
+  /** Those of its receipts in the group-wide stream. */
+  private readonly positions: number[] = [];
 
   constructor(
     readonly founder: Founder,
@@ -50,9 +52,9 @@ export class LargeGroup {
     ]);
     for (const leaver of this.members.splice(dice.below(this.members.length + 1), 2))
       entries.push(founder.sign({ kind: "Leave" }, founder.id, leaver));
-    if (this.size > 0 && dice.below(8) === 0) {
-      const start = dice.below(this.size);
-      const end = Math.min(this.size, start + 1 + dice.below(100));
+    if (this.positions.length > 0 && dice.below(8) === 0) {
+      const some = this.positions.slice(dice.below(this.positions.length)).slice(0, 1 + dice.below(100));
+      const [start, end] = [Math.min(...some), Math.max(...some) + 1];
       entries.push(founder.sign({ kind: "Purge", ranges: [{ start: BigInt(start), end: BigInt(end) }] }));
     }
     await this.commit(entries);
@@ -68,7 +70,7 @@ export class LargeGroup {
   }
 
   async exportSome(): Promise<void> {
-    await this.export(this.dice.below(this.size));
+    await this.export(this.dice.pick(this.positions));
   }
 
   async roster(): Promise<boolean> {
@@ -90,19 +92,21 @@ export class LargeGroup {
     const moves = (lines ?? []).flatMap(({ position, kind, author }): Fact<"moves">["moves"] =>
       ["create", "join", "leave"].includes(kind) ? [[position, short(author), kind === "leave" ? -1 : 1]] : [],
     );
-    note({ kind: "moves", moves });
+    const jumps = jumpsIn((lines ?? []).map(({ position, kind }) => ({ position, isJump: kind === "jump" })));
+    note({ kind: "moves", moves, jumps });
   }
 
   private async sample(replica: number): Promise<void> {
     const { key, id } = this.founder;
     const group = this.founder.seenBy(key, tapped(key.public, [], this.note, replica));
     for (let left = SAMPLES; left > 0; left--) {
-      const [start, from] = [now(), this.dice.below(this.size - SAMPLE_SLOTS)];
+      const [start, at] = [now(), this.dice.below(this.positions.length - SAMPLE_SLOTS)];
+      const [from = 0, to = 0] = [this.positions[at], this.positions[at + SAMPLE_SLOTS]];
       const lines: Line[] = [];
-      for await (const page of group.pages(id, BigInt(from), BigInt(from + SAMPLE_SLOTS)))
+      for await (const page of group.pages(id, BigInt(from), BigInt(to)))
         for (const { position, id, entry } of page)
           lines.push({ position: Number(position), id, kind: entry ? "shown" : "withheld", author: "" });
-      this.noteExport(start, from, SAMPLE_SLOTS, lines);
+      this.noteExport(start, from, to - from, lines);
     }
   }
 
@@ -128,7 +132,7 @@ export class LargeGroup {
         : [];
     });
     const positions = mine.map(({ position }) => position);
-    this.size = Math.max(this.size - 1, ...positions) + 1;
+    this.positions.push(...positions);
     this.note({
       kind: "batch",
       start,

@@ -11,6 +11,7 @@ import { Dice } from "./dice.js";
 import { STORIES, siege, tellStories } from "./dishonest/all.js";
 import { Saboteur } from "./faults.js";
 import { harassFronts, startWithFronts } from "./fronts.js";
+import { byIndex } from "./indexes.js";
 import type { Orders } from "./load.js";
 import { harassNetwork, hasOwnNetwork, rerunInOwnNetwork } from "./network.js";
 import { OWN_MOUNTS, start, startLoad } from "./processes.js";
@@ -136,7 +137,8 @@ for (const part of OF_APPS)
 function passes(record: string): boolean {
   const rules = RULES_OF[basename(record, ".jsonl")];
   if (!rules) throw new RangeError("a record must keep the name of its part");
-  return report(readRecord(record), rules, values.story !== undefined);
+  const facts = readRecord(record);
+  return report(rules.includes("commitsAreAllowed") ? byIndex(facts) : facts, rules, values.story !== undefined);
 }
 
 if (values.record) process.exit(passes(values.record) ? 0 : 1);

@@ -47,6 +47,7 @@ export const BY_TENURE = [
   "Certify",
   "Standby",
   "Missing",
+  "Jump",
 ];
 
 /** Why a user's entry would be refused in this state, or null. */

@@ -86,11 +86,11 @@ export function short(id: string): string {
 interface LargeKinds {
   /** One `Submit`, repeated until it was answered. `purges` are the ranges that it purged. */
   batch: Span & { positions: number[]; ids: string; messages: number[]; purges: [start: number, end: number][] };
-  /** Commits from `from` on: `count` of them, or all. `runs` are their positions, as they came. */
+  /** Commits from `from` on: those in `count` positions, or all. `runs` are their positions, as they came. */
   export: Span & { from: number; count: number | null; runs: [number, number][]; ids: string; withheld: number[] };
   members: Span & { users: string };
-  /** Every change of the roster, from the last export. */
-  moves: { moves: [position: number, user: string, change: 1 | -1][] };
+  /** Every change of the roster and every jump, from the last export. */
+  moves: { moves: [position: number, user: string, change: 1 | -1][]; jumps: [index: number, position: number][] };
 }
 
 /** Stories on a server of their own. */

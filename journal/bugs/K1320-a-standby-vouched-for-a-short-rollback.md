@@ -15,3 +15,7 @@ The reader's idea was to ask for the copy's own heads. The source has signed non
 
 **Open.** The standby keeps the statement in memory, so one that has restarted shows only its tick. To store it needs a field of the state, which was not built. The expected failure is in `known/two_histories.rs`.
 By reading, nothing shows a commit that no cut had yet taken, or one in a circle that the old disks lack. The server's other groups are not held.
+
+## Closed by jumps
+
+[Jumps](../decisions/jumps.md) keep the positions apart whatever the standby remembers. The test is in `one_history/jumps.rs`. If the standby has restarted, the commit is lost until a member shows it.

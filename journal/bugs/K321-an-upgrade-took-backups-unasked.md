@@ -23,3 +23,7 @@ What holds is that the lost commits cannot come back. The rest is open, as a par
 
 **Tests.** The expected failure is `backups_that_are_mistaken_for_the_latest_files_use_no_position_twice` in `cli/released/restores.rs`.
 A mistaken `confirm-copies` on files that have ticks is no such case: `a_witness_exposes_old_copies_that_the_operator_has_confirmed` in `saved/rollbacks.rs` passes.
+
+## Closed by jumps
+
+The first start after an upgrade counts as unclean, so each stream [jumps](../decisions/jumps.md) before its next commit. The expected failure now passes. The lost commits still cannot come back.

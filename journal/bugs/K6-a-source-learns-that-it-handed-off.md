@@ -63,3 +63,7 @@ A snapshot of a cleanly stopped server would still fork: that is claim A of [the
 
 A second reader, a model, read the attempt. **No row of the table shows that it cannot be done:** the first is one untraced fault, and the rest are work on tests. Leaving it out was right while that fault stands.
 It also left out groups with a standby, of which [K1320](K1320-a-standby-vouched-for-a-short-rollback.md) closes a part. A following backup that notices a rollback still tells the server nothing.
+
+## Closed by jumps
+
+[Jumps](../decisions/jumps.md) give new positions after an unclean stop of all replicas, with no record of the chain and no alarm. The expected failure now passes, in `one_history/jumps.rs`, and so does the case `limits/03`.

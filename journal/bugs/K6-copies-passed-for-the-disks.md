@@ -95,3 +95,7 @@ after a stop of all three replicas, wait for a witness, or begin new positions. 
 
 A server now [waits for a witness](../decisions/the-start-rule-and-the-lease.md) if it has one. With none it still forks, and the case `limits/03` fails on both counts: the position, and the owner who stays locked out.
 New positions after an unclean stop would close that case. They were not attempted, for lack of time. Claims A to C of the decision say what would remain. The expected failure is in `crates/server/tests/known/two_histories.rs`.
+
+## Closed by jumps
+
+[Jumps](../decisions/jumps.md) close the last two sections. A mistaken `confirm copies` jumps too, since it gives the history another name.

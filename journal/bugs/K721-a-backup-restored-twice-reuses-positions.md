@@ -28,3 +28,7 @@ Only wider positions close it, which changes every stream's format and ends thei
 
 A second reader, a model, tried to refute that. **The counting stands, but "the same bytes" is a choice where both restores read one directory.** A restore could count itself there, if it may write, and the next could draw from another range.
 That would close the case as it was found, and leave copies of a backup and read-only ones. Wider positions would only make a match unlikely. Neither was built.
+
+## Closed by jumps
+
+A restore is an unclean start, so each reopened stream [jumps](../decisions/jumps.md) before its next commit, by a draw of 29 bits. Only the loss slots can still share a position. The test is in `one_history/jumps.rs`.

@@ -327,7 +327,7 @@ test("a write whose receipts are lost is unknown, and then lands once", limit, a
   await watch.until({ text: "the end" });
   const landed = watch.commits.filter((commit) => textOf(commit) === "once");
   assert.deepEqual(
-    landed.map(({ stream, position, id }) => ({ stream, position, id })),
+    landed.map(({ stream, position, id, header }) => ({ stream, position, id, index: header.position })),
     [receipt],
   );
 });

@@ -110,8 +110,9 @@ test("one backup is restored twice, and each device is told what it lost", { tim
 
   await restore();
   const first = await say("after the first loss");
-  assert.equal(first, baseOf(writer.group) + said + 1n);
-  const told = { delivered: [first - 1n, first], lost: [[said, first - 1n]] };
+  // The loss slot comes first, and then a jump.
+  const early = baseOf(writer.group) + said;
+  const told = { delivered: [early, first - 1n, first], lost: [[said, early]] };
   for (const { session } of [writer, reader]) assert.deepEqual(await readTo(session, first), told);
   assert.deepEqual([lostOf(writer.group), lostOf(reader.group)], [[said], []]);
   // A reader of messages skips the loss slot, and this one crashed before it saved.
@@ -126,13 +127,14 @@ test("one backup is restored twice, and each device is told what it lost", { tim
   for (const lost of writer.group.lost()) repeated.push((await writer.group.repeat(lost))?.position);
   const slot = baseOf(writer.group) + said;
   assert.ok(slot > first);
-  assert.deepEqual([repeated, lostOf(writer.group)], [[slot + 1n, slot + 2n], []]);
-  const delivered = [slot, slot + 1n, slot + 2n];
-  assert.deepEqual(await readTo(reader.session, slot + 2n), { delivered, lost: [[said, slot]] });
+  const last = repeated.at(-1) ?? 0n;
+  assert.deepEqual([repeated, lostOf(writer.group)], [[last - 1n, last], []]);
+  const delivered = [slot, last - 2n, last - 1n, last];
+  assert.deepEqual(await readTo(reader.session, last), { delivered, lost: [[said, slot]] });
 
   // A device that slept through both finds that its commit has been repeated.
   const woken = direct.restore(asleep);
-  assert.deepEqual(await readTo(await woken.resume({ signal }), slot + 2n), { delivered, lost: [[said, slot]] });
+  assert.deepEqual(await readTo(await woken.resume({ signal }), last), { delivered, lost: [[said, slot]] });
   assert.deepEqual(woken.lost(), []);
   const texts = (await cluster.lines("owner", "history", "Twice")).flatMap(({ text }) => text ?? []);
   assert.deepEqual(texts, ["after the backup", "after the first loss"]);

@@ -105,6 +105,7 @@ fn spaces(view: &View) -> BTreeSet<Space> {
     let mut twice = vec![ROOT.space, orders::SPACE, losses::SPACE, leases::SPACE, deposits::SPACE];
     let mut once = Vec::new();
     twice.extend([witnesses::SPACE, added::SPACE, plain::BEATS, plain::WAYPOINTS, plain::KEY_ROWS]);
+    twice.push(plain::RESTART);
     for group in view.groups.values() {
         twice.extend(spaces_of_tenure(group.id(), group.tenure.arrival));
         for stream in group.streams.values() {
@@ -191,6 +192,7 @@ fn load_from(
         mandates,
         ticks: Arc::new(ticks),
         witnesses: witnesses::load(store)?,
+        restart: plain::load::<(), _>(store, plain::RESTART)?.remove(&()),
         lineage,
         accounts: Arc::new(OrdMap::from_iter(fold(handles)).into()),
         vaults: (fold(vaults).collect(), closures).into(),

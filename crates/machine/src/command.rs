@@ -230,6 +230,11 @@ pub enum Command {
     KeyRows(Vec<crate::KeyStep>),
     /// Changes which devices wait to be woken.
     Sleep(crate::SleepStep),
+    /// All replicas have stopped uncleanly since the [`Restart`](crate::Restart) whose salt is `after`.
+    Restarted {
+        after: Option<Salt>,
+        salt: Salt,
+    },
 }
 
 impl Command {

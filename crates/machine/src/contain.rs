@@ -99,6 +99,7 @@ impl Command {
             | Sleep(_)
             | Ticked { .. }
             | MarkHold
+            | Restarted { .. }
             | ListWitnesses { .. }
             | Beat(_)
             | Leases { .. }

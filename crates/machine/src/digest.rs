@@ -100,6 +100,13 @@ impl Digest {
         changed(&mut rows, &old.rulings, &new.rulings, |subject, it| row("ruling", subject, it));
         changed(&mut rows, &old.orders.last, &new.orders.last, |thing, it| row("order", thing, it));
         changed(&mut rows, &old.witnesses, &new.witnesses, |key, it| row("witness", key, it));
+        if old.restart != new.restart {
+            rows.extend(
+                [&old, &new]
+                    .into_iter()
+                    .filter_map(|view| Some(row("restart", (), view.restart.as_ref()?))),
+            );
+        }
         if old.ticks != new.ticks {
             rows.extend([&old, &new].map(|view| row("ticks", (), &view.ticks)));
         }

@@ -41,6 +41,7 @@ impl View {
             ticks,
             lineage,
             witnesses,
+            restart,
             older_format: _,
             waypoints: _,
             erasures: _,
@@ -52,7 +53,7 @@ impl View {
         let accounts = &(accounts.handles(), indexed, accounts.len());
         add("the log", &[("added rows", added)]);
         add("the log", &[("time", time), ("directory", directory), ("offers", offers)]);
-        add("the log", &[("witnesses", witnesses), ("key rows", key_rows)]);
+        add("the log", &[("witnesses", witnesses), ("key rows", key_rows), ("restart", restart)]);
         add("the log", &[("mandates", mandates), ("accounts", accounts), ("vaults", vaults)]);
         add("the log", &[("rulings", rulings), ("ticks", ticks), ("lineage", lineage)]);
         add("the log", &[("orders", orders), ("stored losses", stored_losses)]);

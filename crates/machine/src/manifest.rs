@@ -36,6 +36,7 @@ pub struct Outline {
     pub orders: crate::Orders,
     pub lineage: crate::Lineage,
     pub witnesses: crate::Witnesses,
+    pub restart: Option<Arc<crate::Restart>>,
 }
 
 impl Outline {
@@ -67,6 +68,7 @@ impl Outline {
             orders: view.orders.clone(),
             lineage: view.lineage.clone(),
             witnesses: view.witnesses.clone(),
+            restart: view.restart.clone(),
         }
     }
 
@@ -97,6 +99,7 @@ impl Outline {
             orders: self.orders,
             lineage: self.lineage,
             witnesses: self.witnesses,
+            restart: self.restart,
             accounts,
             ..View::default()
         }

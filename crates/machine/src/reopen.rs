@@ -236,11 +236,15 @@ impl View {
         let mut sequencer = self.sequencer(id, salt, changes)?;
         for (stream, loss) in slots {
             let format = sequencer.group.streams[&stream].state().settings.format;
-            sequencer.author(stream, loss, None).expect("every stream is in an earlier tenure");
+            sequencer
+                .author_at_once(stream, loss, None)
+                .expect("every stream is in an earlier tenure");
             let lists =
                 missing.get(&stream).into_iter().flat_map(|it| it.chunks(MISSING_RANGES_MAX));
             for ranges in lists.map(Vec::from) {
-                if let Err(refusal) = sequencer.author(stream, Content::Missing { ranges }, None) {
+                if let Err(refusal) =
+                    sequencer.author_at_once(stream, Content::Missing { ranges }, None)
+                {
                     tracing::error!(group = %id.group, %refusal, "cannot purge the missing texts");
                 }
             }
@@ -253,6 +257,7 @@ impl View {
             sequencer.begin_channel(channel);
         }
         outsiders.into_iter().for_each(|user| sequencer.remove_from_circles(user, true));
+        self.renew_jumps(id);
         Some(self.learn(known, changes))
     }
 }

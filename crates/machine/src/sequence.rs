@@ -6,6 +6,7 @@ mod channels;
 mod drafts;
 mod heirs;
 mod homes;
+mod jumps;
 mod late_joins;
 mod late_leaves;
 mod seniors;
@@ -57,6 +58,7 @@ pub(super) struct Sequencer<'a> {
     salt: Salt,
     changes: &'a mut Changes,
     erasures: &'a mut u64,
+    restart: &'a Option<Arc<crate::Restart>>,
     pub rules: Rules,
 }
 
@@ -70,8 +72,8 @@ impl View {
         let rules = self.rules();
         let group = Arc::make_mut(self.groups.get_mut(&id)?);
         let time = group.time(self.time);
-        let erasures = &mut self.erasures;
-        Some(Sequencer { rules, group, time, salt, changes, erasures })
+        let (erasures, restart) = (&mut self.erasures, &self.restart);
+        Some(Sequencer { rules, group, time, salt, changes, erasures, restart })
     }
 
     pub(super) fn write(
@@ -436,6 +438,17 @@ impl Sequencer<'_> {
         content: Content,
         cited: Option<Facts>,
     ) -> Result<Header, Refusal> {
+        self.jump(stream);
+        self.author_at_once(stream, content, cited)
+    }
+
+    /// The same, with no jump before it.
+    pub fn author_at_once(
+        &mut self,
+        stream: StreamId,
+        content: Content,
+        cited: Option<Facts>,
+    ) -> Result<Header, Refusal> {
         let held = self.group.streams.get(&stream).ok_or(Refusal::NoAccess)?;
         let mut draft = held.draft(&self.group.tenure.key, self.salt, self.time, content);
         if matches!(draft.content, Content::Missing { .. }) && self.rules.has(Rule::NamesGoSingly) {
@@ -479,6 +492,7 @@ impl Sequencer<'_> {
         }
         self.check_erasure(&write)?;
         let marks = self.check_removal(&write.addressed)?;
+        self.jump_for(&write);
         let change_of_link = self
             .rules
             .has(Rule::TiedInvites)

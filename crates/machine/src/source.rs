@@ -44,6 +44,8 @@ impl View {
                 if tenure.chain.records().len() >= CHAIN_RECORDS_MAX {
                     return Some(Outcome::Refused(Refusal::TooLarge));
                 }
+                // Ahead of the freeze, which they would lengthen.
+                self.make_jumps(id, changes)?;
                 let tenure = Arc::make_mut(&mut self.group_mut(id)?.tenure);
                 (tenure.attempt, tenure.release_by) = (attempt, Time::MAX);
                 Phase::Copying(Attempt { order, target, accepted: None })
@@ -57,6 +59,7 @@ impl View {
                 Phase::Frozen(now)
             }
             (SourceStep::FreezeUntil(end), Phase::Copying(now)) if now.accepted.is_some() => {
+                self.make_jumps(id, changes)?;
                 self.commit_former_cards(id, changes)?;
                 Arc::make_mut(&mut self.group_mut(id)?.tenure).release_by = end;
                 Phase::Frozen(now)
@@ -79,6 +82,7 @@ impl View {
                 if now.accepted.is_none() && !self.groups.contains_key(&id.next()) =>
             {
                 let accepted = Attempt { accepted: Some((succession, card)), ..now };
+                self.make_jumps(id, changes)?;
                 self.release(id, accepted, (salt, time), changes)?;
                 let group = Group::clone(self.groups.get(&id)?);
                 self.succeed(group, id.next(), key, changes);

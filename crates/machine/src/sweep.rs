@@ -154,9 +154,9 @@ impl View {
             if !ranges.is_empty() && sequencer.rules.has(Rule::AbandonedNamesGo) {
                 sequencer.author(*name, Content::Missing { ranges }, None).ok()?;
             }
-            let circle = &sequencer.group.streams[name];
-            if has_abandoned_messages(circle) {
-                let before = circle.next_position(&chain)?;
+            if has_abandoned_messages(&sequencer.group.streams[name]) {
+                sequencer.jump(*name);
+                let before = sequencer.group.streams[name].next_position(&chain)?;
                 sequencer.author(*name, Content::Expire { before, retention_s: 0 }, None).ok()?;
             }
         }

@@ -42,6 +42,7 @@ pub struct View {
     pub ticks: Arc<Ticks>,
     pub lineage: crate::Lineage,
     pub witnesses: crate::Witnesses,
+    pub restart: Option<Arc<crate::Restart>>,
     /// Rises whenever text or a key must leave the disk. Not replicated.
     pub erasures: u64,
     /// The bytes of each incoming copy that no checkpoint has stored. Not replicated.

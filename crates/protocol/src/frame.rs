@@ -358,6 +358,14 @@ impl Statement {
         self.heads.iter().copied().chain(self.headers().map(Header::head))
     }
 
+    /// What it says that jumps add to the position of `head`, if it is a receipt for that. Otherwise 0.
+    pub fn offset_of(&self, head: &Head) -> u64 {
+        let (verdicts, offsets) = Verdict::split_offsets(self.known_verdicts());
+        let is_its =
+            |it: &Verdict| matches!(it, Verdict::Committed(header) if header.head() == *head);
+        offsets.and_then(|all| all.get(verdicts.iter().position(is_its)?).copied()).unwrap_or(0)
+    }
+
     /// Those of its receipts that name a commit.
     pub fn headers(&self) -> impl Iterator<Item = &Header> {
         self.verdicts.iter().filter_map(|verdict| match verdict {

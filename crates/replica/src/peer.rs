@@ -217,6 +217,8 @@ pub enum ReplicaRequest {
     },
     /// Ask `server` this, since the asker gets no reply from it.
     Leases { server: Hint, round: crate::lease_round::Round },
+    /// `Yes` if this replica has settled the start of that log, or else whether it `StoppedCleanly`.
+    Start { log: u8 },
 }
 
 /// The answer to a [`PeerRequest`] or a [`ReplicaRequest`], unless that is a redirect or a problem.
@@ -315,6 +317,7 @@ pub enum PeerFrame {
         runs: Vec<Part>,
         is_whole: bool,
     },
+    StoppedCleanly,
 }
 
 /// How much of a home's key changes one process has.

@@ -194,6 +194,7 @@ impl Replica {
         let shared = replica.clone();
         replica.spawn(async move { shared.memory.settle_inheritance(&shared.shards).await });
         for shard in replica.shards.clone() {
+            replica.spawn(shard.clone().settle_start());
             replica.spawn(crate::fatal_copies::give_up_fatal_copies(shard.clone()));
             let shared = replica.clone();
             replica.spawn(async move { shared.memory.keep_freeing(&shard).await });
@@ -211,7 +212,7 @@ impl Replica {
     /// Ends all tasks, and closes the logs.
     pub async fn stop(&self) {
         self.end_tasks();
-        join_all(self.shards.iter().map(|shard| shard.log.shutdown())).await;
+        join_all(self.shards.iter().map(Shard::stop)).await;
     }
 
     pub fn shard(&self, group: GroupId) -> &Shard {

@@ -133,7 +133,10 @@ impl Seed {
                 true,
             )?;
             archive.store.erase()?;
+            let mark = self.config.directory.join(crate::stop_marks::seeded_mark(log));
+            self.disk.create(&mark).map_err(StoreError::Io)?;
         }
+        self.disk.sync_dir(&self.config.directory).map_err(StoreError::Io)?;
         Ok(())
     }
 }

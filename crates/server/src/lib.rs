@@ -48,7 +48,7 @@ pub use guildhall_replica::{
     Allow, Build, Config, DiskStatus, MemberQuotas, Mismatches, OpenError, Salvaged, Unfit, backup,
     legacy, salvage, seed,
 };
-pub use guildhall_replica::{ArrangeError, Placement};
+pub use guildhall_replica::{ArrangeError, Placement, seeded_mark};
 pub use operate::ConfirmTimeError;
 pub use push::{PushService, Pushed};
 pub use server::Server;

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use guildhall_client::{Error, Group, GroupState};
 use guildhall_protocol::limits::{ENTRIES_MAX, MESSAGE_BYTES_MAX};
 use guildhall_protocol::{
-    Addressed, Content, Entry, Positions, Profile, Refusal, Role, Setting, StreamId, Window,
+    Addressed, Content, Entry, Index, Positions, Profile, Refusal, Role, Setting, StreamId, Window,
 };
 
 use crate::cast::{FOR_GOOD, Guild, KEEPERS, NO_TAIL};
@@ -248,8 +248,11 @@ impl<'a> Actor<'a> {
                 Content::Set(Setting::RetentionS(dice.pick(&[None, Some(2), Some(6)])))
             }
             Action::Purge => {
-                let size = self.handle.read(stream, Window::NONE).await?.stream.readable().end;
-                Content::Purge { ranges: self.ranges(size) }
+                let shown = self.handle.read(stream, Window::NONE).await?.stream;
+                let (numbering, ranges) = (shown.numbering(), self.ranges(shown.tip().size()));
+                let at = |index| numbering.position(Index(index));
+                let place = |it: &Positions| numbering.survivors(at(it.start)..at(it.end));
+                Content::Purge { ranges: ranges.iter().flat_map(place).collect() }
             }
             _ => return Err(Refusal::NoSuchTarget.into()),
         };
@@ -403,7 +406,7 @@ impl<'a> Actor<'a> {
             if let (Ok(receipt), Content::Message { .. }) = (result, &entry.content)
                 && entry.author == self.handle.client().user()
             {
-                self.posted.push((stream, receipt.header().position, entry));
+                self.posted.push((stream, receipt.position(), entry));
             }
         }
         Ok(verdicts.results()[0].map(drop)?)
@@ -452,7 +455,7 @@ impl<'a> Actor<'a> {
             snapshot => snapshot?.streams().to_vec(),
         };
         let sizes: Vec<_> =
-            streams.iter().map(|stream| (stream.id(), stream.readable().end)).collect();
+            streams.iter().map(|stream| (stream.id(), stream.tip().size())).collect();
         record.see(self.handle, began, Seen::Snapshot(streams));
         if !sizes.is_empty() {
             self.streams = sizes.clone();
@@ -462,7 +465,8 @@ impl<'a> Actor<'a> {
 
     async fn page(&self, stream: StreamId, size: u64) -> Result<(), Error> {
         let dice = &self.cast.stage.dice;
-        let (position, count) = (dice.within(0..size + 20), dice.pick(&[1, 10, 100]));
+        let (index, count) = (dice.within(0..size + 20), dice.pick(&[1, 10, 100]));
+        let position = self.cast.stage.record.numbering(stream).position(Index(index));
         let windows = [
             Window::From { start: position, count },
             Window::Before { end: position, count },
@@ -476,12 +480,8 @@ impl<'a> Actor<'a> {
     async fn roster(&self, stream: StreamId) -> Result<(), Error> {
         let began = self.cast.stage.record.tick();
         let roster = self.handle.roster(stream).await?;
-        let members = roster.members.iter().map(|(user, member)| (*user, member.clone())).collect();
-        self.cast.stage.record.see(
-            self.handle,
-            began,
-            Seen::Roster { head: *roster.head, members },
-        );
+        let (head, members) = crate::record::by_index(self.handle, &roster).await?;
+        self.cast.stage.record.see(self.handle, began, Seen::Roster { head, members });
         Ok(())
     }
 

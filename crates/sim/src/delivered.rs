@@ -1,4 +1,4 @@
-//! What an app has been given of one stream, over all its sessions.
+//! What an app has been given of one stream, over all its sessions. It counts by index.
 
 use std::collections::BTreeSet;
 
@@ -48,8 +48,8 @@ impl Delivered {
     ) -> Vec<Seen> {
         let end = head.position + 1;
         for commit in &commits {
-            self.first_missing += u64::from(commit.position() == self.first_missing);
-            self.messages_end += u64::from(commit.position() == self.messages_end);
+            self.first_missing += u64::from(commit.index().0 == self.first_missing);
+            self.messages_end += u64::from(commit.index().0 == self.messages_end);
         }
         if mode != TailMode::Heads {
             self.messages_end = self.messages_end.max(end);
@@ -77,7 +77,7 @@ impl Delivered {
     }
 
     fn keep_early(&mut self, commits: &[Commit]) {
-        let is_early = |commit: &&Commit| commit.position() >= self.first_missing;
-        self.early.extend(commits.iter().filter(is_early).map(Commit::position));
+        let is_early = |commit: &&Commit| commit.index().0 >= self.first_missing;
+        self.early.extend(commits.iter().filter(is_early).map(|it| it.index().0));
     }
 }

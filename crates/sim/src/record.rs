@@ -5,14 +5,14 @@ use std::hash::{DefaultHasher, Hash as _, Hasher};
 use std::sync::Arc;
 use std::time::Duration;
 
-use guildhall_client::{Error, Group};
+use guildhall_client::{Error, Group, Roster};
 use guildhall_judge::Verdict;
 use guildhall_judge::record::{self as shared, *};
 use guildhall_judge::translate::{self, Numbering};
 use guildhall_protocol::verify::{Commit, VerifiedPreview, VerifiedStream, VerifiedVerdicts};
 use guildhall_protocol::{
-    Addressed, Chain, GroupId, Hash, Head, Member, PublicKey, Refusal, StreamId, TailMode, Window,
-    encode,
+    Addressed, Chain, Content, GroupId, Hash, Head, Member, PublicKey, Refusal, StreamId, TailMode,
+    Window, encode,
 };
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
@@ -83,6 +83,8 @@ pub struct Notes {
     pub warrants: BTreeMap<String, BTreeSet<(u64, bool)>>,
     /// Every draw of a key's size, so that tenure keys can be looked for on the disks.
     pub secrets: Vec<[u8; 32]>,
+    /// As the last snapshot of each stream had it.
+    numberings: BTreeMap<StreamId, guildhall_protocol::Numbering>,
     last_tick: Tick,
     coverage: Coverage,
     trace: DefaultHasher,
@@ -140,10 +142,11 @@ impl Record {
         let verdicts = handle.submit(entries.to_vec()).await?;
         self.add("answers checked", entries.len() as u64);
         let answered = self.tick();
-        for (write, result) in
-            self.notes().answers.writes[first..].iter_mut().zip(verdicts.results())
-        {
+        let shared::Record { writes, claims, .. } = &mut self.notes().answers;
+        for (write, result) in writes[first..].iter_mut().zip(verdicts.results()) {
             write.answered = answered;
+            let placed = result.iter().filter(|it| !it.header().is_blank());
+            claims.extend(placed.map(|it| (write.stream, it.position(), digest(&it.id().0))));
             write.answer = match result {
                 Ok(receipt) => Answer::Saved(translate::receipt(receipt)),
                 Err(Refusal::NotMember) => Answer::NotMember,
@@ -160,9 +163,21 @@ impl Record {
         let (key, id, received) = (handle.client().user(), handle.id(), self.tick());
         tracing::debug!("user {key:.6} sees {}", seen.summary());
         self.count("answers checked");
-        let Notes { answers, numbers, .. } = &mut *self.notes();
+        let Notes { answers, numbers, numberings, coverage, .. } = &mut *self.notes();
         let (reader, group) = (numbers.number(&key), numbers.group(id));
         let mut number = |stream| numbers.stream(id, stream);
+        if let Seen::Page { commits, .. } | Seen::Delivery { commits, .. } = &seen {
+            for commit in commits {
+                let stream = number(commit.header().stream);
+                let is_news =
+                    answers.claims.insert((stream, commit.position(), digest(&commit.id().0)));
+                if is_news
+                    && commit.entry().is_some_and(|it| matches!(it.content, Content::Jump { .. }))
+                {
+                    *coverage.entry("jumps".into()).or_default() += 1;
+                }
+            }
+        }
         let snapshot = |asked, views| Snapshot {
             reader,
             group,
@@ -175,6 +190,7 @@ impl Record {
         let nothing = &StartingStream::default();
         match seen {
             Seen::Snapshot(streams) => {
+                numberings.extend(streams.iter().map(|one| (one.id(), one.numbering().clone())));
                 let views = streams.iter().map(|one| translate::view(&key, number(one.id()), one));
                 answers.snapshots.push(snapshot(None, views.collect()));
             }
@@ -184,7 +200,7 @@ impl Record {
             Seen::Page { stream, window, commits } => {
                 let view = translate::view(&key, number(stream.id()), &stream);
                 let (head, asked) = (view.head, window.count());
-                let expect = match window {
+                let expect = match stream.numbering().window(window) {
                     Window::From { start, .. } | Window::MessagesFrom { start, .. } => {
                         Expect::StartsAt(start)
                     }
@@ -199,7 +215,7 @@ impl Record {
                 let mut run = RunBuilder::new(reader, view.stream, kind, expect, began);
                 for (index, commit) in commits.iter().enumerate() {
                     if index > 0 {
-                        run.skip_to(commit.position());
+                        run.skip_to(commit.index().0);
                     }
                     run.push_commit(nothing, commit);
                 }
@@ -220,12 +236,12 @@ impl Record {
                 });
             }
             Seen::Delivery { mode, from, head, commits } => {
-                let start = from.or(commits.first().map(Commit::position));
+                let start = from.or(commits.first().map(|it| it.index().0));
                 let expect = Expect::StartsAt(start.unwrap_or(head.position + 1));
                 let kind = ReadKind::Tail(translate::mode(mode));
                 let mut run = RunBuilder::new(reader, number(head.stream), kind, expect, began);
                 for commit in &commits {
-                    run.skip_to(commit.position());
+                    run.skip_to(commit.index().0);
                     run.push_commit(nothing, commit);
                 }
                 // Nothing new at all is a repeat.
@@ -260,6 +276,11 @@ impl Record {
         }
     }
 
+    /// By which to choose positions that `stream` has.
+    pub fn numbering(&self, stream: StreamId) -> guildhall_protocol::Numbering {
+        self.notes().numberings.get(&stream).cloned().unwrap_or_default()
+    }
+
     pub fn trace(&self, address: &str, bytes: &[u8]) {
         (self.elapsed(), address, bytes).hash(&mut self.notes().trace);
     }
@@ -283,4 +304,24 @@ impl Record {
         let (violations, coverage) = (verdict.violations.clone(), coverage.clone());
         Report { violations, coverage, trace: trace.finish() }
     }
+}
+
+/// The head and the rows of `roster` as they are hashed, and as the judge counts.
+pub async fn by_index(
+    handle: &Group,
+    roster: &Roster,
+) -> Result<(Head, BTreeMap<PublicKey, Member>), Error> {
+    let mut head = *roster.head;
+    let numbering = match head.position < guildhall_protocol::limits::JUMP_POSITIONS.start {
+        true => Default::default(),
+        false => handle.read(head.stream, Window::NONE).await?.stream.numbering().clone(),
+    };
+    let mut members =
+        BTreeMap::from_iter(roster.members.iter().map(|(user, row)| (*user, row.clone())));
+    let places = members.values_mut().flat_map(|row| {
+        let named = row.naming.iter_mut().map(|it| &mut it.position);
+        [&mut row.joined, &mut row.floor].into_iter().chain(&mut row.demoted).chain(named)
+    });
+    places.chain([&mut head.position]).for_each(|it| *it = numbering.index(*it).0);
+    Ok((head, members))
 }

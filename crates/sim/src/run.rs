@@ -44,8 +44,9 @@ pub fn run_with(seed: u64, focus: Option<&str>) -> Report {
         }));
     });
     PANICS.set(Some(Vec::new()));
-    let mut report = std::panic::catch_unwind(|| guildhall_testhost::run(simulate(seed, focus)))
-        .unwrap_or_default();
+    let mut report =
+        std::panic::catch_unwind(|| guildhall_testhost::run(Box::pin(simulate(seed, focus))))
+            .unwrap_or_default();
     let panics = PANICS.take().into_iter().flatten();
     report.violations.splice(..0, panics.map(|detail| Violation { rule: Rule::Sound, detail }));
     report

@@ -172,13 +172,14 @@ pub async fn histories(cast: &Cast) -> Settled<(Histories, Vec<Arc<Chain>>)> {
 async fn read_whole(cast: &Cast, handle: &Group, stream: StreamId) -> Result<Vec<Commit>, Error> {
     let mut commits = Vec::new();
     loop {
-        let window = Window::From { start: commits.len() as u64, count: 4096 };
+        let start = commits.last().map_or(0, |it: &Commit| it.position() + 1);
+        let window = Window::From { start, count: 4096 };
         let reading = match actions::read(cast, handle, stream, window).await {
             Err(Error::Refused(Refusal::NoAccess)) => return Ok(commits),
             reading => reading?,
         };
         commits.extend(reading.page);
-        if commits.len() as u64 >= reading.stream.readable().end {
+        if commits.len() as u64 >= reading.stream.tip().size() {
             return Ok(commits);
         }
     }
@@ -190,7 +191,7 @@ pub async fn disks(cast: &Cast, histories: &Histories, chains: &[Arc<Chain>]) ->
     for (stream, history) in histories {
         let chain = chains.iter().find(|chain| chain.group() == history.group);
         for commit in &history.commits {
-            let keeper = chain.filter(|_| history.purged_by(commit.position()).is_none());
+            let keeper = chain.filter(|_| history.purged_by(commit.index().0).is_none());
             let keeper = keeper.map(|chain| chain.current().server);
             let marker = cast.stage.record.notes().markers.get(&commit.header().entry).copied();
             messages.extend(marker.map(|marker| (marker, (*stream, commit.position(), keeper))));

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use guildhall_client::{Error, Event, Group, Origin, Session, View};
+use guildhall_client::{Cursor, Error, Event, Group, Origin, Session, View};
 use guildhall_protocol::{Numbering, StreamId, TailMode};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
@@ -25,6 +25,8 @@ struct App {
     left: BTreeMap<StreamId, Delivered>,
     /// Where the open session must go on in each stream.
     cursors: BTreeMap<StreamId, u64>,
+    /// As of the last event, for the streams that have had one since the last snapshot.
+    numberings: BTreeMap<StreamId, Numbering>,
     /// No later than the request behind the latest snapshot, and so behind what follows it.
     opened: Tick,
 }
@@ -32,8 +34,17 @@ struct App {
 pub async fn run(cast: Arc<Cast>, group: usize, user: usize, progress: Progress) {
     let (Stage { dice, record, .. }, link) = (&*cast.stage, &cast.groups[group].link);
     let handle = cast.users[user].client.invited(link);
-    let (delivered, left, cursors) = Default::default();
-    let mut app = App { cast: cast.clone(), handle, progress, delivered, left, cursors, opened: 0 };
+    let (delivered, left, cursors, numberings) = Default::default();
+    let mut app = App {
+        cast: cast.clone(),
+        handle,
+        progress,
+        delivered,
+        left,
+        cursors,
+        numberings,
+        opened: 0,
+    };
     let mut is_member = false;
     loop {
         dice.pause(50..2000).await;
@@ -108,11 +119,15 @@ impl App {
         match event {
             Event::Snapshot(snapshot) => {
                 self.opened = began;
+                self.numberings.clear();
                 record.see(&self.handle, began, Seen::Snapshot(snapshot.streams().to_vec()));
             }
             Event::Commits { stream, head, commits, mut notices, origin } => {
-                // These runs declare no loss.
-                let head = Numbering::default().signed_head(head);
+                let shown = session.snapshot().stream(stream).expect("it is a snapshot's");
+                let numbering =
+                    self.numberings.entry(stream).or_insert_with(|| shown.numbering().clone());
+                commits.iter().chain(&notices).for_each(|it| numbering.follow(it));
+                let head = numbering.signed_head(head);
                 // A page has every message, whatever the tail's mode.
                 let is_page = origin != Origin::Tail && !commits.is_empty();
                 let mode =
@@ -124,16 +139,19 @@ impl App {
                     None => {
                         let cursor =
                             self.handle.cursor(stream).expect("a delivery leaves a cursor");
+                        let [commits_at, messages] =
+                            [cursor.commits, cursor.messages].map(|it| numbering.index(it).0);
+                        let cursor = Cursor { commits: commits_at, messages };
                         self.delivered.insert(stream, Delivered::new(cursor, &commits));
                         // Only a screen may pass a purge.
                         let first = commits.first().filter(|_| origin != Origin::FirstScreen);
-                        let from = from.or(first.map(|it| it.position()));
+                        let from = from.or(first.map(|it| it.index().0));
                         vec![Seen::Delivery { mode, from, head, commits }]
                     }
                 };
                 // The judge wants to see a removal told. It is still owed to a later full session.
                 if let Some(Seen::Delivery { commits, .. }) = runs.last_mut() {
-                    let told = notices.pop_if(|it| it.position() == head.position);
+                    let told = notices.pop_if(|it| it.index() == head.index());
                     commits.extend(told.filter(|it| !it.header().class.is_counted()));
                 }
                 runs.into_iter().for_each(|run| record.see(&self.handle, self.opened, run));
@@ -143,7 +161,7 @@ impl App {
                     .snapshot()
                     .streams()
                     .iter()
-                    .for_each(|stream| reach(stream.id(), stream.readable().end));
+                    .for_each(|stream| reach(stream.id(), stream.tip().size()));
             }
             Event::StreamRemoved(stream) => {
                 record.count("session: removed from a stream");

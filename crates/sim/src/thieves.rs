@@ -261,7 +261,8 @@ async fn judge(stage: &Stage, owner: &Group, stream: StreamId) -> Result<(), Err
     for (position, breach) in &state.breaches {
         stage.record.violate(breach.rule(), format!("{breach:?} at {position}"));
     }
-    if state.values().roster != translate::roster(roster.members.iter()) {
+    let (_, members) = crate::record::by_index(owner, &roster).await?;
+    if state.values().roster != translate::roster(&members) {
         stage.record.violate(Rule::Fold, "the roster is not what its commits add up to".into());
     }
     Ok(())

@@ -38,7 +38,7 @@ import { noteJoins, withdrawTexts } from "./record/notes.js";
 import { Repeats } from "./repeat.js";
 import { isAboutTime, Requester } from "./requester.js";
 import { GroupRouter } from "./router.js";
-import { readSaved, type Saved, writeSaved } from "./saved.js";
+import { heldIn, readSaved, type Saved, writeSaved } from "./saved.js";
 import { Follower, type GroupParts, type Session, type View } from "./session.js";
 import { Keeper, type Store } from "./store.js";
 import { never } from "./timing.js";
@@ -236,7 +236,7 @@ export class Group extends OwnerCalls {
     const theirs = chain?.tenures.findLast(({ record }) => chain.hashes.indexOf(record) < saved.chain.records.length);
     this.parts.cursors.merge(saved, losses.merge(chain, saved.losses));
     // The other process may not have heard of a loss.
-    if (chain && theirs && !chain.continues(theirs.record)) losses.setAside(chain, [...saved.heads, ...saved.receipts]);
+    if (chain && theirs && !chain.continues(theirs.record)) losses.setAside(chain, saved.heads, heldIn(saved).receipts);
     else this.parts.reader.merge(saved);
   }
 

@@ -3,6 +3,7 @@
 import { firstPosition, indexOf, Numbering, positionIn } from "../rules/positions.js";
 import type { Chain } from "../verify/chain.js";
 import type { StreamState } from "../verify/snapshot.js";
+import { offsetOf } from "../verify/statement.js";
 import { type Codec, type Infer, list, pair, struct, u64 } from "../wire/bcs.js";
 import type { Index, Position } from "../wire/numbers.js";
 import { Hash, Jumps } from "../wire/state.js";
@@ -73,11 +74,17 @@ export class Losses {
     return positionIn(this.numbering(stream).jumps, tenure, index);
   }
 
-  /** Takes `heads`, which tenures of `chain` have signed, out of use. */
-  setAside(chain: Chain, heads: readonly Held[]): void {
-    for (const head of heads) {
-      const tenure = chain.tenures[head.tenure];
-      if (tenure) this.aside.push([{ record: tenure.record, position: this.positionOf(tenure, head) }, head]);
+  /**
+   * Takes heads that tenures of `chain` have signed out of use. Only the `proven` are sure to be of the history that the
+   * numberings are of. Any other that follows a jump, and is no receipt, lies in that jump's hole, and so never binds again.
+   */
+  setAside(chain: Chain, proven: readonly Held[], others: Iterable<Held>): void {
+    for (const [at, head] of [...proven, ...others].entries()) {
+      const [tenure, offset] = [chain.tenures[head.tenure], head.statement ? offsetOf(head.statement, head.id) : 0n];
+      if (!tenure) continue;
+      const position =
+        at < proven.length ? this.positionOf(tenure, head) : firstPosition(tenure) + head.position + offset;
+      this.aside.push([{ record: tenure.record, position }, head]);
     }
     this.aside = this.aside.slice(-ASIDE_MAX);
   }

@@ -574,7 +574,7 @@ export class GroupReader {
   /** Follows the chain across a loss. The heads wait until a snapshot shows which of them have survived. */
   crossLoss(old: Chain, next: Chain): void {
     const { ledger, losses } = this.requester;
-    losses.setAside(old, [...this.heads.values(), ...ledger.receipts.all()]);
+    losses.setAside(old, [...this.heads.values()], ledger.receipts.all());
     for (const kept of [this.heads, this.unasked, this.admitted, ledger]) kept.clear();
     this.ownJoin = null;
     // Only `--anyway` gives two branches one number. Their positions are then not to be told apart.

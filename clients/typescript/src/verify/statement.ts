@@ -81,6 +81,12 @@ export function offsetVerdicts(statement: Signed<Statement>): {
   return { verdicts, offsets: verdicts.map(() => 0n) };
 }
 
+/** What `statement` says that jumps add to the position of the commit `id`, if it is a receipt for that. Otherwise 0. */
+export function offsetOf(statement: Signed<Statement>, id: Hash): bigint {
+  const { verdicts, offsets } = offsetVerdicts(statement);
+  return offsets[verdicts.findIndex((it) => it.kind === "Committed" && headNamedBy(it.value).id === id)] ?? 0n;
+}
+
 export function verifyReceipts(
   chain: Chain,
   submit: Submit,

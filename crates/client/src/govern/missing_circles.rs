@@ -14,14 +14,18 @@ impl Group {
         self.writes().accepted_missing.extend(circles);
     }
 
+    pub(crate) fn streams_seen(&self) -> BTreeSet<StreamId> {
+        self.knowledge().reader.heads.all().map(|it| it.head.stream).collect()
+    }
+
     /// Fails if `tenure` has shown the user a circle that its `present` heads lack, and that they have
-    /// not left from this device.
+    /// not left from this device. Only those count that were `seen` before the heads were asked for.
     pub(crate) async fn check_circles(
         &self,
-        tenure: u32,
+        (tenure, seen): (u32, &BTreeSet<StreamId>),
         present: Option<&Signed<Statement>>,
     ) -> Result<(), Error> {
-        let mut missing = self.circles_held(tenure);
+        let mut missing = &self.circles_held(tenure) & seen;
         if !missing.is_empty() {
             // A source must not get around this by giving no answer.
             let heads = match present {

@@ -180,12 +180,13 @@ impl Group {
     async fn order(&self, target: &Hint, wish: Wish) -> Result<Tenure, Error> {
         // The order does not depend on the homes or the heads, and has refusals of its own.
         let homes = self.homes().map(|homes| Ok(homes.map_or(Vec::new(), |(homes, _)| homes)));
+        let seen = self.streams_seen();
         let heads = self.present_heads().map(|heads| Ok(heads.ok()));
         let locate = self.once_finished(target, || self.locate());
         let (chain, homes, heads) = futures::try_join!(locate, homes, heads)?;
         let is_there = chain.current().server == target.server && wish != Wish::NewTenure;
         if chain.current().server != target.server && wish != Wish::MoveDespiteLoss {
-            self.check_circles(chain.current().number, heads.as_ref()).await?;
+            self.check_circles((chain.current().number, &seen), heads.as_ref()).await?;
         }
         let chain = if is_there { chain } else { self.chain_to_extend(chain).await? };
         let mut terms = self.terms(&homes);

@@ -22,13 +22,6 @@ pub(crate) struct Place {
 }
 
 impl Place {
-    /// After a jump that `jumps` lack, it lies in that jump's hole.
-    fn of(chain: &Chain, tenure: u32, index: u64, jumps: &Jumps) -> Option<Self> {
-        chain
-            .tenure(tenure)
-            .map(|it| Self { record: it.record, position: jumps.position(it, index) })
-    }
-
     pub fn is_in(self, chain: &Chain, numbering: &Numbering) -> bool {
         chain.has(self.record) && numbering.has(self.position)
     }
@@ -66,10 +59,19 @@ impl Losses {
         if is_lossless || new.continues(old.current().record) {
             return false;
         }
-        for SignedHead { head, statement } in std::mem::take(heads).all().cloned() {
-            let place =
-                Place::of(old, statement.value.tenure, head.position, self.jumps(head.stream));
-            self.aside.extend(place.map(|place| (place, head, statement)));
+        let heads = std::mem::take(heads);
+        for SignedHead { head, statement } in heads.all().cloned() {
+            let Some(tenure) = old.tenure(statement.value.tenure) else { continue };
+            // Only a proven head is sure to be of the history that the numbering is of. Any other
+            // that follows a jump, and is no receipt, lies in that jump's hole, and so never binds again.
+            let position = match heads.proven.get(&head.stream).is_some_and(|it| it.head == head) {
+                true => self.jumps(head.stream).position(tenure, head.position),
+                false => tenure
+                    .first_position()
+                    .saturating_add(head.position)
+                    .saturating_add(statement.value.offset_of(&head)),
+            };
+            self.aside.push((Place { record: tenure.record, position }, head, statement));
         }
         self.aside.drain(..self.aside.len().saturating_sub(ASIDE_MAX));
         true

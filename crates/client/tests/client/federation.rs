@@ -203,7 +203,29 @@ pub fn positions(events: &[Event], stream: StreamId) -> Vec<u64> {
 }
 
 pub fn span(positions: std::ops::RangeInclusive<u64>) -> Vec<u64> {
+    assert!(positions.end().saturating_sub(*positions.start()) < 1 << 28, "it spans a jump");
     positions.collect()
+}
+
+/// Asserts that `commits` are all from the first of `positions`, or a jump in its place, to the last.
+#[track_caller]
+pub fn assert_unbroken<'a>(
+    commits: impl IntoIterator<Item = &'a Commit>,
+    positions: std::ops::RangeInclusive<u64>,
+) {
+    let (mut next, mut index) = (*positions.start(), None);
+    for commit in commits {
+        let is_jump = commit
+            .entry()
+            .is_some_and(|it| matches!(it.content, guildhall_protocol::Content::Jump { .. }));
+        assert!(
+            commit.position() == next || is_jump && commit.position() > next,
+            "{next} is missing"
+        );
+        assert!(index.replace(commit.index()).is_none_or(|it| it + 1 == commit.index()));
+        next = commit.position() + 1;
+    }
+    assert_eq!(next, positions.end() + 1);
 }
 
 /// Where the session's tail of `stream` stands.

@@ -22,7 +22,7 @@ struct App {
     session: Option<Session>,
     stored: GroupState,
     commits: BTreeMap<StreamId, Vec<Commit>>,
-    /// For each stream that it takes the user to be in, the position that must come next. That is
+    /// For each stream that it takes the user to be in, the index that must come next. That is
     /// open for one that has just been added.
     due: BTreeMap<StreamId, Option<u64>>,
 }
@@ -60,8 +60,8 @@ impl App {
                 for commit in commits {
                     let position = commit.position();
                     assert!(kept.last().is_none_or(|last| last.position() < position), "a repeat");
-                    match due.replace(position + 1) {
-                        Some(due) => assert_eq!(position, due),
+                    match due.replace(commit.index().0 + 1) {
+                        Some(due) => assert_eq!(commit.index().0, due),
                         None => {
                             assert!(position <= snapshot.stream(stream).unwrap().member().joined)
                         }
@@ -70,7 +70,7 @@ impl App {
                 }
             }
             Event::CaughtUp => {
-                let ends = snapshot.streams().iter().map(|it| (it.id(), Some(it.readable().end)));
+                let ends = snapshot.streams().iter().map(|it| (it.id(), Some(it.tip().size())));
                 assert_eq!(self.due, ends.collect());
             }
             _ => {}
@@ -128,8 +128,11 @@ async fn mix(seed: u64) {
     while app.read(1).await {}
     for stream in streams {
         let all = world.owner.read(stream, Window::From { start: 0, count: 4096 }).await.unwrap();
-        assert_eq!(app.due[&stream], Some(all.stream.readable().end));
-        let is_true = |commit: &Commit| all.page[commit.position() as usize].id() == commit.id();
+        assert_eq!(app.due[&stream], Some(all.stream.tip().size()));
+        let is_true = |commit: &Commit| {
+            let own = &all.page[commit.index().0 as usize];
+            (own.position(), own.id()) == (commit.position(), commit.id())
+        };
         assert!(app.commits[&stream].iter().all(is_true));
     }
 }

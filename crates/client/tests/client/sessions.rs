@@ -32,7 +32,7 @@ fn a_tail_goes_on_through_handoffs_and_the_loss_of_its_connection() {
             start(&world.world, "first", 3).await;
             let last = world.post(5).await;
             events.extend(reach(&mut session, world.stream, last).await);
-            assert_eq!(positions(&events, world.stream), span(first..=last));
+            assert_unbroken(commits(&events, world.stream), first..=last);
             let tenures = events.iter().filter_map(|event| match event {
                 Event::Handoff(tenure) => Some(tenure.number),
                 _ => None,

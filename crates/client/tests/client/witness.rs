@@ -13,8 +13,16 @@ use tokio::time::sleep;
 use crate::federation::*;
 use crate::forks::forkers;
 
+/// The disks as a clean stop would leave them, so that the server makes no jump after them.
 pub fn back_up(world: &Federation) -> Vec<Image> {
-    world.first.addresses.iter().map(|address| world.world.node(address).disk().image()).collect()
+    let cold = |address| {
+        let (mut image, config) = (world.world.node(address).disk().image(), config("first", 3, 0));
+        let marks =
+            (0..config.logs).map(|log| config.directory.join(guildhall_server::seeded_mark(log)));
+        image.files.extend(marks.map(|mark| (mark, Vec::new())));
+        image
+    };
+    world.first.addresses.iter().map(|address| cold(address.as_str())).collect()
 }
 
 pub async fn restore(world: &Federation, images: &[Image]) {

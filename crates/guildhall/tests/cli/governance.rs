@@ -145,6 +145,11 @@ fn a_receipt_in_the_profile_is_checked_after_others_write_past_it() {
     stop_all(&mut server, Signal::TERM);
     fs::remove_dir_all(&data).unwrap();
     copy_tree(&world.path().join("earlier"), &data);
+    // An honest one's positions would jump.
+    for (replica, log) in (0..3).flat_map(|it| (0..3).map(move |log| (it, log))) {
+        let mark = server.config.directory(replica).join(guildhall_server::seeded_mark(log));
+        fs::write(mark, "").unwrap();
+    }
     start_on_copies(&mut server);
     bob.ok("send Guild another history");
     bob.ok("send Guild and more");
@@ -168,6 +173,11 @@ fn a_forking_server_is_caught_with_evidence() {
     stop_all(&mut server, Signal::TERM);
     fs::remove_dir_all(&data).unwrap();
     copy_tree(&world.path().join("earlier"), &data);
+    // An honest one's positions would jump.
+    for (replica, log) in (0..3).flat_map(|it| (0..3).map(move |log| (it, log))) {
+        let mark = server.config.directory(replica).join(guildhall_server::seeded_mark(log));
+        fs::write(mark, "").unwrap();
+    }
     start_on_copies(&mut server);
     bob.ok("send Guild another history");
     fs::write(ada.profile.join("evidence"), "in the way").unwrap();

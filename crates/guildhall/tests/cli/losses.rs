@@ -31,7 +31,8 @@ fn a_restored_group_is_reopened_and_its_owner_repeats_a_ban_that_was_lost() {
     let loss =
         operator.column(&format!("server reopen {config} --anyway"), "loss")[0].as_u64().unwrap();
     operator.ok(&format!("status {config}"));
-    assert_eq!(eve.column("send Guild back", "position"), [loss * ONE + said + 1]);
+    let back = eve.column("send Guild back", "position")[0].as_u64().unwrap();
+    assert!(back / ONE == loss && back % ONE > said);
     assert!(ada.run("group show Guild", b"").2.contains("guildhall lost"));
     let is_told = || bob.run("group show Guild", b"").2.contains("has gone on from a copy");
     assert_eq!([is_told(), is_told()], [true, false]);

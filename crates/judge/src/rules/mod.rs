@@ -236,6 +236,27 @@ impl<'a> Judge<'a> {
                 problem,
             );
         }
+        self.check_positions();
+    }
+
+    /// A commit that has survived was shown at the position that its stream's jumps give it.
+    fn check_positions(&mut self) {
+        let Evidence { context, record, streams, .. } = self.evidence;
+        for (stream, model) in (0..).zip(streams) {
+            let (mut jumps, mut indexes) = (crate::fold::Jumps::default(), FxHashMap::default());
+            for (index, slot) in (model.starting.length..).zip(model.slots.unwrap_or_default()) {
+                jumps.note(index, &slot.fact);
+                indexes.insert(slot.id, index);
+            }
+            let subject =
+                Subject { user: None, group: context.group_of(stream), at: context.end() };
+            for &(_, position, id) in record.claims.range((stream, 0, 0)..(stream + 1, 0, 0)) {
+                let is_right = indexes.get(&id).is_none_or(|it| *it == jumps.index(position));
+                let problem =
+                    format_args!("stream {stream} was shown with another's commit at {position}");
+                self.check(Rule::OneHistory, is_right, subject, problem);
+            }
+        }
     }
 
     fn check_chains(&mut self) {

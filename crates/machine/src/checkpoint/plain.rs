@@ -11,6 +11,7 @@ use crate::diff;
 
 pub const BEATS: Space = *b"guildhall-beats-";
 pub const KEY_ROWS: Space = *b"guildhall-keyrow";
+pub const RESTART: Space = *b"guildhall-restar";
 pub const WAYPOINTS: Space = *b"guildhall-waypts";
 
 /// `old` is what the store holds, if that is to be built on.

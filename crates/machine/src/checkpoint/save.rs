@@ -80,6 +80,13 @@ pub fn save(
     super::added::save(saver.output(), last.map(|last| &last.added), &view.added);
     table::save(saver.output(), ROOT.space, &root, last, |old| root_changes(old, view));
     super::witnesses::save(saver.output(), last.map(|last| &last.witnesses), &view.witnesses);
+    let restart = |view: &View| view.restart.iter().map(|it| ((), it.clone())).collect();
+    plain::save::<(), Arc<crate::Restart>>(
+        saver.output(),
+        plain::RESTART,
+        last.map(restart).as_ref(),
+        &restart(view),
+    );
     deposits::save(saver.output(), last.map(|last| &last.deposits), &view.deposits);
     leases::save(saver.output(), last.map(|last| &last.leases), &view.leases);
     plain::save(saver.output(), plain::BEATS, last.map(|last| &last.beats), &view.beats);

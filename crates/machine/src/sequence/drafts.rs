@@ -15,6 +15,7 @@ impl Stream {
     ) -> Entry {
         let format = match content {
             Content::Loss { .. } => self.state().settings.format.max(FORMAT_3),
+            Content::Jump { .. } => guildhall_protocol::FORMAT_4,
             _ => self.state().settings.format + u8::from(content == Content::Upgrade),
         };
         // Entries of one command must not show, by their salts, that they belong together.

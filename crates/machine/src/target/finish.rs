@@ -91,6 +91,7 @@ impl View {
                 self.set_phase(id, Phase::Serving, changes);
                 self.stop_following(id, changes);
                 self.drop_deposits(id);
+                self.renew_jumps(id);
                 changes.homes.insert(id);
                 // A fork that was filed during the copy must not speak for a tenure served here.
                 let is_fork = |filed: &Arc<Known>| {

@@ -10,7 +10,6 @@ mod harness;
 
 mod blocked_writes;
 mod crowds;
-mod equal_draws;
 mod greedy_users;
 mod healed_splits;
 mod leaving;

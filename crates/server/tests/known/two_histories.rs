@@ -5,28 +5,6 @@ use guildhall_protocol::Policy;
 use crate::harness::*;
 use crate::stage::*;
 
-/// All three disks go back a minute. Returns whether a position then gets a second receipt.
-async fn forks_after_a_rollback(scene: &Scene) -> bool {
-    let writer = scene.member().await;
-    scene.first.settle().await;
-    let disks = scene.first.back_up();
-    sleep(seconds(30)).await;
-    let position = scene.say("saved").await;
-    sleep(seconds(30)).await;
-    scene.first.restore(&disks).await;
-    sleep(seconds(70)).await;
-    writer.group.send_text(scene.stream, "another").await.is_ok_and(|it| it.position() == position)
-}
-
-#[test]
-#[should_panic(expected = "K6: one position has two receipts")]
-fn a_server_with_no_witness_uses_no_position_twice() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        assert!(!forks_after_a_rollback(&scene).await, "K6: one position has two receipts");
-    });
-}
-
 #[test]
 #[should_panic(expected = "K61: the former server gave a receipt")]
 fn a_reverted_source_that_its_successor_cannot_reach_confirms_nothing() {
@@ -40,26 +18,6 @@ fn a_reverted_source_that_its_successor_cannot_reach_confirms_nothing() {
         let sent = absent.group.send_text(scene.stream, "late").await;
         let is_fooled = sent.is_ok_and(|receipt| receipt.header().tenure == 0);
         assert!(!is_fooled, "K61: the former server gave a receipt");
-    });
-}
-
-#[test]
-#[should_panic(expected = "K1320: one position has two receipts")]
-fn a_standby_that_has_restarted_shows_a_rollback_that_is_shorter_than_a_tick() {
-    run(async {
-        let scene = Scene::new(Policy::Full).await;
-        let (standby, writer) = (scene.site("standby").await, scene.member().await);
-        scene.owner.set_standby(Some(&standby.hint())).await.unwrap();
-        sleep(seconds(3)).await;
-        let (disks, position) = (scene.first.back_up(), scene.say("saved").await);
-        sleep(seconds(1)).await;
-        scene.first.crash_all();
-        standby.crash_all();
-        standby.start_all().await;
-        scene.first.restore(&disks).await;
-        let sent = writer.group.send_text(scene.stream, "another").await;
-        let has_forked = sent.is_ok_and(|it| it.position() == position);
-        assert!(!has_forked, "K1320: one position has two receipts");
     });
 }
 

@@ -66,7 +66,7 @@ pub fn judge(cast: &Cast, histories: &Histories, chains: &[Arc<Chain>]) {
     for (stream, history) in histories {
         let mut is_circle_open = false;
         for commit in &history.commits {
-            let position = commit.position();
+            let position = commit.index().0;
             let is_open_to_homes = users.iter().any(|user| history.could_read(user, position));
             let name = format!("the text at position {position} of {stream:.6}");
             let marker = stage.record.notes().markers.get(&commit.header().entry).copied();

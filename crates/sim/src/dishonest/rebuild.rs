@@ -65,7 +65,7 @@ impl Rebuilt {
         let mut headers = Vec::new();
         for commit in commits {
             // What was purged is made up too, which spares the proofs of its purge.
-            let slot = match commit.position() == swapped || commit.entry().is_none() {
+            let slot = match commit.index().0 == swapped || commit.entry().is_none() {
                 true => {
                     let body = b"swapped".to_vec().into();
                     let content = Content::Message { content_type: "text".into(), body };
@@ -239,7 +239,7 @@ async fn rebuild(cast: &Cast, group: usize, handle: &Group, blank: &Group) -> Op
     let (guild, held) = (&cast.groups[group], handle.state().heads().next()?);
     let snapshot = blank.snapshot().await.ok()?;
     let now = snapshot.streams().first()?;
-    now.seal().filter(|seal| held.position < seal.position())?;
+    now.seal().filter(|seal| held.position < seal.index().0)?;
     let (key, answer) = cast.adversary.kept(blank, snapshot.statement())?;
     // The authority has all of this on its disks. A keeper's client is the short way there.
     let keeper = guild.handles[0].client().restore(blank.state());
@@ -250,7 +250,7 @@ async fn rebuild(cast: &Cast, group: usize, handle: &Group, blank: &Group) -> Op
         commits.extend(page);
     }
     let messages = commits.iter().filter(|it| it.header().class == Class::Message);
-    let earlier = Vec::from_iter(messages.map(Commit::position).filter(|it| *it <= held.position));
+    let earlier = Vec::from_iter(messages.map(|it| it.index().0).filter(|it| *it <= held.position));
     let swapped = *earlier.get(cast.stage.dice.index(earlier.len().max(1)))?;
     let covers = [Cover::Seals, Cover::Removal, Cover::Graft(held)];
     let cover = covers[cast.stage.dice.index(if swapped < held.position { 3 } else { 2 })];

@@ -127,7 +127,6 @@ fn a_former_server_that_erased_its_copy_under_the_release_revives_no_group() {
 }
 
 #[test]
-#[should_panic(expected = "K321: one position has two receipts")]
 fn backups_that_are_mistaken_for_the_latest_files_use_no_position_twice() {
     let [real, mistaken] = ["saved", "another"].map(|text| {
         let world = World::new();
@@ -141,5 +140,5 @@ fn backups_that_are_mistaken_for_the_latest_files_use_no_position_twice() {
         ada.ok(&format!("group show Stays --server {}", ember.hint));
         ada.column(&format!("send Stays {text}"), "position").remove(0)
     });
-    assert!(real != mistaken, "K321: one position has two receipts");
+    assert!(real != mistaken, "one position has two receipts");
 }

@@ -167,6 +167,17 @@ impl Stream {
         self.settings_bytes.0
     }
 
+    /// See [`Ledger::allows`].
+    pub(crate) fn allows(
+        &self,
+        (chain, group): (&Chain, Option<&Self>),
+        entry: &Entry,
+        time: Time,
+        cited: Option<Facts>,
+    ) -> bool {
+        self.ledger.allows((chain, group.map(|it| &it.ledger)), entry, time, cited)
+    }
+
     /// See [`Ledger::meter_return`].
     pub(crate) fn meter_return(
         &mut self,

@@ -220,6 +220,15 @@ impl Site {
         self.replicas().map(|replica| self.node(replica).disk().image()).collect()
     }
 
+    /// What `images` would be if a clean stop had come just before them. No jump follows those.
+    pub fn as_stopped(&self, images: &[Image]) -> Vec<Image> {
+        let mark =
+            |log| (self.config.directory.join(guildhall_server::seeded_mark(log)), Vec::new());
+        let mut images = images.to_vec();
+        images.iter_mut().for_each(|image| image.files.extend((0..self.config.logs).map(mark)));
+        images
+    }
+
     pub async fn restore(&self, images: &[Image]) {
         self.crash_all();
         self.replicas().for_each(|replica| self.node(replica).disk().restore(&images[replica]));
@@ -227,9 +236,10 @@ impl Site {
     }
 
     /// As [`Self::restore`], for a server that means to serve its old state: it answers no successor's
-    /// poll, and gives up its silent witnesses.
+    /// poll, gives up its silent witnesses, and makes no jump.
     pub async fn restore_as_liar(&self, images: &[Image]) {
         self.crash_all();
+        let images = self.as_stopped(images);
         self.replicas().for_each(|replica| self.node(replica).disk().restore(&images[replica]));
         let start = async |replica| {
             self.start(replica).await;

@@ -309,7 +309,9 @@ pub async fn drain(reply: &mut Reply, patience: Duration) -> (Vec<u8>, bool) {
 
 pub fn verdicts(frame: &Frame) -> &[Verdict] {
     match frame {
-        Frame::Verdicts(statement) | Frame::Snapshot { statement, .. } => &statement.value.verdicts,
+        Frame::Verdicts(statement) | Frame::Snapshot { statement, .. } => {
+            Verdict::split_offsets(&statement.value.verdicts).0
+        }
         _ => panic!("no verdicts in {frame:?}"),
     }
 }

@@ -7,6 +7,7 @@ pub mod false_sources;
 pub mod former_authority;
 pub mod handoff_times;
 pub mod handoffs;
+mod jumps;
 pub mod late_answers;
 pub mod leases;
 mod long_handoffs;

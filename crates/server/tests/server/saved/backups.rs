@@ -199,8 +199,9 @@ fn members_of_a_stopped_group_are_told_so_and_a_later_backup_brings_it_back() {
         }
 
         site.restore(&late).await;
-        assert_eq!(scene.say("back").await, last + 1);
-        reach(&mut sessions[1], scene.stream, last + 1).await;
+        let back = scene.say("back").await;
+        assert!(back > last);
+        reach(&mut sessions[1], scene.stream, back).await;
     });
 }
 
@@ -254,7 +255,7 @@ fn two_heads_for_one_position_are_evidence_that_anyone_can_check_offline() {
         let (member, backup) = (scene.member().await, scene.first.back_up());
         let position = scene.say("one history").await;
         member.group.snapshot().await.unwrap();
-        scene.first.restore(&backup).await;
+        scene.first.restore(&scene.first.as_stopped(&backup)).await;
         let forgetful = scene.device(&key_of("owner"), <_>::default());
         forgetful.group.send_text(scene.stream, "another history").await.unwrap();
 

@@ -27,6 +27,11 @@ pub async fn back_up(site: &Site) -> Vec<Image> {
     vec![site.back_up().remove(2); 3]
 }
 
+/// No jump follows its restore, so positions can be counted from the loss.
+pub async fn back_up_stopped(site: &Site) -> Vec<Image> {
+    site.as_stopped(&back_up(site).await)
+}
+
 async fn reopen(site: &Site, anyway: bool) -> Reopening {
     let outcomes = site.server(1).reopen(anyway).await.unwrap();
     assert_eq!(outcomes.len(), 1);
@@ -82,7 +87,7 @@ fn one_backup_restored_twice_uses_no_position_twice_and_each_client_repeats_what
         let (scene, _home, member) = witnessed().await;
         let (site, stream, owner) = (&scene.first, scene.stream, &scene.owner);
         let (rude, secret) = (scene.member().await, scene.say("to be purged").await);
-        let backup = back_up(site).await;
+        let backup = back_up_stopped(site).await;
         let mut tail = member.group.resume(&View::default()).await.unwrap();
         let unsaved = member.group.state();
         // A device that has lost a ban writes nothing.
@@ -150,7 +155,7 @@ fn a_saved_state_from_before_the_loss_resumes_at_the_loss_slot() {
                 (&scene.first, scene.stream, View { tail: Some(mode), ..View::default() });
             let (early, late) = (scene.member().await, scene.member().await);
             let kept = scene.chatter(70).await;
-            let backup = back_up(site).await;
+            let backup = back_up_stopped(site).await;
             let own = late.group.send_text(stream, "mine").await.unwrap().position();
             let last = scene.chatter(200).await;
             read_to(&mut late.group.resume(&view).await.unwrap(), stream, last).await;
@@ -183,7 +188,7 @@ fn a_lost_entry_that_has_landed_again_is_not_repeated_and_an_old_one_is_signed_a
     run(async {
         let (scene, _home, _) = witnessed().await;
         let (site, stream, owner) = (&scene.first, scene.stream, &scene.owner);
-        let backup = back_up(site).await;
+        let backup = back_up_stopped(site).await;
         let replayed = owner.sign(stream, text("replayed")).await.unwrap();
         owner.commit(replayed.clone()).await.unwrap();
         let retracted = scene.say("retracted").await;
@@ -248,7 +253,7 @@ fn a_purge_covers_only_the_surviving_commits_in_its_range() {
         let (scene, _home, _) = witnessed().await;
         let (site, stream, owner) = (&scene.first, scene.stream, &scene.owner);
         let kept = scene.say("survives").await;
-        let backup = back_up(site).await;
+        let backup = back_up_stopped(site).await;
         let lost = scene.chatter(2).await;
         site.restore(&backup).await;
         let base = reopened(site).await;
@@ -271,7 +276,11 @@ fn a_purge_covers_only_the_surviving_commits_in_its_range() {
         let second = scene.hand_off("second").await;
         second.crash_all();
         second.start_all().await;
-        assert_eq!((scene.audit().await, scene.say("there").await), (3, newer + 4));
+        assert_eq!(scene.audit().await, 3);
+        assert_eq!(
+            scene.owner.send_text(stream, "there").await.unwrap().header().position,
+            newer - base + 5
+        );
     });
 }
 
@@ -302,7 +311,7 @@ fn a_lost_entry_that_another_has_landed_again_is_told_of_when_it_is_lost_again()
 fn a_lost_join_and_a_lost_circle_are_told_and_repeated() {
     run(async {
         let (scene, home, member) = witnessed().await;
-        let backup = back_up(&scene.first).await;
+        let backup = back_up_stopped(&scene.first).await;
         let newcomer = scene.resident(&home).await;
         scene.join(&newcomer).await;
         let circle = member.group.create_circle("late", Policy::Full).await.unwrap();

@@ -145,7 +145,14 @@ fn one_device_repeats_its_purge_and_then_the_rest_in_order_across_two_losses() {
         assert!(
             matches!(
                 contents[..],
-                [Loss { .. }, Purge { .. }, Message { .. }, Ban { .. }, Message { .. }]
+                [
+                    Loss { .. },
+                    Jump { .. },
+                    Purge { .. },
+                    Message { .. },
+                    Ban { .. },
+                    Message { .. }
+                ]
             ),
             "{contents:?}"
         );

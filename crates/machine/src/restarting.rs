@@ -1,0 +1,56 @@
+//! What a log does about a [`Restart`].
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use guildhall_protocol::{Salt, Time};
+
+use crate::{Changes, Group, Outcome, Phase, Restart, TenureId, View};
+
+fn latest_time(group: &Group) -> Time {
+    group.streams.values().map(|it| it.tip().time()).max().unwrap_or(0)
+}
+
+impl View {
+    /// Does nothing if another start has been noted since the one whose salt is `after`.
+    pub(crate) fn restarted(&mut self, after: Option<Salt>, salt: Salt) -> Option<Outcome> {
+        (self.restart.as_ref().map(|it| it.salt) == after).then_some(())?;
+        // The log's own time counts too, or a new stream could show when a hidden one was last written.
+        let times = self.groups.values().map(|it| latest_time(it));
+        let until = times.fold(self.time.saturating_sub(1), Time::max);
+        let in_phase = |is_it: fn(&Phase) -> bool| {
+            let groups = self.groups.values().filter(|it| is_it(&it.tenure.phase));
+            BTreeSet::from_iter(groups.map(|it| it.id()))
+        };
+        let arrivals = in_phase(|phase| matches!(phase, Phase::Incoming(_)));
+        // Their heads are fixed, and the target would go on from there with no jump. So these abort.
+        for id in in_phase(|phase| matches!(phase, Phase::Frozen(_))) {
+            Arc::make_mut(&mut self.group_mut(id)?.tenure).release_by = 0;
+        }
+        self.restart = Some(Arc::new(Restart { salt, until, arrivals }));
+        Some(Outcome::Done)
+    }
+
+    /// Has the streams of `id`, which has just begun, jump for the last start. The same disks may have
+    /// begun a tenure with the same positions before: by the same handoff, or by a loss of the same number.
+    pub(crate) fn renew_jumps(&mut self, id: TenureId) {
+        let Some((restart, group)) = self.restart.as_mut().zip(self.groups.get(&id)) else {
+            return;
+        };
+        if group.tenure.chain.current().copied.is_some() || restart.arrivals.contains(&id) {
+            let restart = Arc::make_mut(restart);
+            restart.until = restart.until.max(latest_time(group));
+            restart.arrivals.remove(&id);
+        }
+    }
+
+    /// Makes the jumps that are due in a group which is to be sealed. Its next server knows of none.
+    pub(crate) fn make_jumps(&mut self, id: TenureId, changes: &mut Changes) -> Option<()> {
+        let Some(salt) = self.restart.as_ref().map(|it| it.salt) else { return Some(()) };
+        let mut sequencer = self.sequencer(id, salt, changes)?;
+        Vec::from_iter(sequencer.group.streams.keys().copied())
+            .into_iter()
+            .for_each(|it| sequencer.jump(it));
+        Some(())
+    }
+}

@@ -1,0 +1,31 @@
+//! Commits a stream's jump, if [one is due](crate::restart), just before its next commit.
+
+use guildhall_protocol::{Addressed, Content, Position, StreamId};
+
+use super::Sequencer;
+use crate::Write;
+
+impl Sequencer<'_> {
+    fn due_jump(&self, stream: StreamId) -> Option<Position> {
+        self.restart.as_ref()?.jump_of(self.group.streams.get(&stream)?, &self.group.tenure.chain)
+    }
+
+    pub fn jump(&mut self, stream: StreamId) {
+        if let Some(position) = self.due_jump(stream) {
+            let content = Content::Jump { position };
+            self.author_at_once(stream, content, None).expect("it is within a jump's bounds");
+        }
+    }
+
+    /// Only if the fold will take the member's `write`, since a refusal must change nothing.
+    pub(super) fn jump_for(&mut self, Write { addressed, cited, .. }: &Write) {
+        let Addressed { stream, entry } = addressed;
+        if !entry.content.is_by_authority() && self.due_jump(*stream).is_some() {
+            let wide = self.group.basis_of(*stream);
+            let basis = (&*self.group.tenure.chain, wide.as_deref());
+            if self.group.streams[stream].allows(basis, entry, self.time, *cited) {
+                self.jump(*stream);
+            }
+        }
+    }
+}
