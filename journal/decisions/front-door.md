@@ -44,3 +44,21 @@ Asking for the phrase was considered, and dropped: a thief with the owner's key 
 A circle's fold cannot see the group, so there the authority enforces it, as it does a lockdown. The judge checks that by dates. An audit cannot.
 
 **Left.** Someone who is timed out can still leave and come back under a new name, as often as slow mode allows.
+
+## Measured
+
+`scripts/measure-door`, with optimized builds and three replicas on loopback. The machine's 32 cores had a load of 80 to 125, which explains more of the differences than size does. Each cell has the medians of two runs of 41 calls, in ms.
+
+| Call | 1 member, 1 timeout | 20,000 members, 16,384 timeouts |
+|---|---|---|
+| A post | 4.7, 6.0 | 3.8, 3.6 |
+| Setting a timeout | 3.7, 3.7 | 3.9, 4.3 |
+| Reading one | 1.1, 0.9 | 0.6, 0.5 |
+| Listing all | 1.1, 0.8 | 28, 37 |
+| A timeout that drops all others, once | 3.8, 4.7 | 113, 102 |
+| Making a pass | 0.01 | 0.01 |
+| A preview, on a new connection | 2.1, 2.2 | 1.8, 2.3 |
+| A join by a link, likewise | 8.2, 9.6 | 4.7, 8.2 |
+| A join by a pass | 8.5, 8.7 | 5.4, 7.6 |
+
+Dropping 16,384 ended timeouts is one commit, so its log waits a tenth of a second. It takes that many commits to set up.
