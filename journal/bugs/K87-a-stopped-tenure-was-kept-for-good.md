@@ -127,4 +127,4 @@ A channel's name that is in use at the copy's end still stays, as do texts beyon
 **Fixed.** A copy owed no more than one `Missing` could name. A loss may now be followed by several, so the count of a copy's room is gone, for standbys too.
 A reader sees one slot at a time, so the rule has no state: the list after *k* others must begin past index 2,048 *k*, as it does if those are full. In a long stream a dishonest tenure can thus list texts a little later than at its loss, where it could have listed them all.
 
-The runs that a copy owes are now kept in order, since each new one sorted them all. The search for lost texts leaves them out: past its own limit it bridges gaps, and would have taken texts that nobody had purged.
+The runs that a copy owes are now put in order once for each command, since each new one sorted them all. The search for lost texts leaves them out: past its own limit it bridges gaps, and would have taken texts that nobody had purged.

@@ -89,7 +89,7 @@ impl Group {
             NextStep::Cut { heads, .. }
                 if self.tenure.last_cut().is_some() && rules.has(Rule::StandbysOwePurges) =>
             {
-                self.received_digest() == *heads && self.may_owe_backlogs_purges()
+                self.received_digest() == *heads && self.may_owe_backlogs_purges(rules)
             }
             NextStep::Cut { heads, .. } | NextStep::Promise(heads) | NextStep::Ready(heads) => {
                 !backlog.lacks_purge() && self.received_digest() == *heads

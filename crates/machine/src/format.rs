@@ -84,6 +84,12 @@ pub(crate) enum Rule {
     /// A loss lists each name that a copy lacks by itself, and takes no other. A stopped copy can so
     /// lose a stream's own name or topic.
     NamesGoSingly,
+    /// A standby takes the date of a timed cut as it is sent, and keeps the later of two.
+    SourcesDateCuts,
+    /// A standby's copy that an offer's chain has passed by a loss is shelved.
+    StandbysOutlastOffers,
+    /// A copy may owe more ranges than one commit can list.
+    OwesAnyRanges,
     /// A promised copy that a loss has passed over is shelved.
     PromisesAreShelved,
     /// Only an entry that is committed brings a home's addresses.
@@ -127,6 +133,7 @@ impl Rule {
             SealsSignedAhead => 5,
             AnyWholeCopy => 5,
             NamesGoSingly | PromisesAreShelved => 6,
+            OwesAnyRanges | SourcesDateCuts | StandbysOutlastOffers => 6,
             LostVaults | OnlyHoldsSettleTicks | RollbacksMarkVaults => 5,
             ContactsWithCommits | FormersAreKept => 5,
             Disputes => 5,

@@ -38,7 +38,7 @@ pub enum LastCut {
 }
 
 impl LastCut {
-    pub(super) fn new(date: Time, timing: Option<Timing>, line: Option<u64>) -> Self {
+    pub(crate) fn new(date: Time, timing: Option<Timing>, line: Option<u64>) -> Self {
         match (timing, line) {
             (None, _) => Self::Untimed(date),
             (Some(timing), None) => Self::Timed { date, timing },

@@ -25,6 +25,7 @@ impl Stream {
         self.holds_name_at(slot)
             && (rules.has(Rule::NamesGoSingly) || !self.state().settings.is_named_at(slot))
             && self.owed.first_unexpected(slot, self.size()) > slot
+            && (rules.has(Rule::OwesAnyRanges) || self.room_to_owe(0) > 1)
     }
 
     /// What it would withhold for `row`, unless that is nothing new.
@@ -73,13 +74,13 @@ impl Stream {
 
 impl Group {
     /// Whether a rescue could list all that would await a purge once the backlog is folded.
-    pub(crate) fn may_owe_backlogs_purges(&self) -> bool {
+    pub(crate) fn may_owe_backlogs_purges(&self, rules: Rules) -> bool {
         let backlog = &self.tenure.backlog;
         !backlog.lacks_purge()
             || backlog.ends().all(|(id, end)| {
                 let mut slots = backlog.runs_of(&id).flat_map(|it| it.run.slots.encoded());
                 slots.all(|slot| Slot::purge_of(slot) < Some(end.position) || may_owe(slot))
-            })
+            }) && (rules.has(Rule::OwesAnyRanges) || self.has_room_to_owe_backlog())
     }
 }
 
@@ -121,12 +122,21 @@ impl View {
 
     /// See [`crate::TargetStep::Purged`].
     pub(crate) fn purge_ahead(&mut self, id: TenureId, rows: &[Foretold]) -> Option<Outcome> {
+        let owes_any = self.rules().has(Rule::OwesAnyRanges);
         let streams = &mut self.group_mut(id)?.streams;
-        for row in rows {
-            if let Some(stream) = streams.get_mut(&row.stream)
-                && let Some(new) = stream.news_in_purge(row)
-            {
-                Arc::make_mut(stream).withhold_ahead(&new, row.purge);
+        // All are looked up before the first puts the runs out of order. Earlier formats took them one by one.
+        for rows in rows.chunks(if owes_any { usize::MAX } else { 1 }) {
+            let news = rows.iter().filter_map(|row| {
+                let held =
+                    streams.get(&row.stream).filter(|it| owes_any || it.room_to_owe(0) > 0)?;
+                Some((row, held.news_in_purge(row)?))
+            });
+            let news = Vec::from_iter(news);
+            for (row, new) in &news {
+                Arc::make_mut(streams.get_mut(&row.stream)?).withhold_ahead(new, row.purge);
+            }
+            for (row, _) in news.iter().filter(|_| owes_any) {
+                Arc::make_mut(streams.get_mut(&row.stream)?).owed.put_in_order();
             }
         }
         self.erasures += 1;

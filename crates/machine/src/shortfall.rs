@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use guildhall_protocol::Counter;
 
+use crate::format::Rules;
 use crate::goings::Goings;
 use crate::{Checked, Group, Outcome, Phase, TenureId, View};
 
@@ -20,7 +21,7 @@ impl Group {
 
     /// `None` if the backlog breaks a rule. The group must then be dropped.
     fn fold_shortfall(&mut self, erasures: &mut u64) -> Option<()> {
-        self.may_owe_backlogs_purges().then_some(())?;
+        self.may_owe_backlogs_purges(Rules::PRESENT).then_some(())?;
         // They may be of any process.
         Arc::make_mut(&mut self.tenure).ancestry = self.final_ancestry();
         self.recount_outsiders();

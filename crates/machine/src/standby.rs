@@ -19,6 +19,7 @@ use super::{
     Caused, Changes, Following, Group, Keeper, Known, LastCut, NextStep, Outcome, Phase, Roll,
     TenureId, TenureState, View,
 };
+use crate::format::Rule;
 use crate::history::Stream;
 
 impl Group {
@@ -182,7 +183,10 @@ impl View {
         let is_standbys = |it: &&Arc<Group>| matches!(it.tenure.phase, Phase::Standby);
         for held in Vec::from_iter(self.held(id.group).filter(is_standbys).cloned()) {
             if held.tenure.course_past(&new.chain) == Course::Lost {
-                self.pass_by(&held.tenure, Course::Lost, changes);
+                match self.rules().has(Rule::StandbysOutlastOffers) {
+                    true => self.pass_by(&held.tenure, Course::Lost, changes),
+                    false => self.erase(held.id(), changes),
+                }
             } else if held.id() != id.spare() {
                 base = Some(held.id());
             }
@@ -219,10 +223,15 @@ impl View {
             NextStep::Cut { heads, time, taken }
                 if copy.is_whole(&heads, false) && !self.has_more_in_spare(&copy) =>
             {
+                let last = copy.tenure.following.as_ref()?.cut;
+                let cut = match self.rules().has(Rule::SourcesDateCuts) {
+                    true => last.after(time, taken),
+                    false => copy.next_cut_of_format5(last, time, taken),
+                };
                 let tenure = Arc::make_mut(&mut copy.tenure);
                 tenure.refusals.forget_before(time);
                 let following = tenure.following.as_mut()?;
-                (following.cut, following.went_back) = (following.cut.after(time, taken), false);
+                (following.cut, following.went_back) = (cut, false);
                 self.replace_spare(&mut copy, changes);
             }
             // It is from before the chain's last record, or a first copy still lacks a purge.

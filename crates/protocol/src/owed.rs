@@ -5,20 +5,36 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Jumps, Positions, ReplayError, Slot};
 
-/// For each purge still to come, the runs of slots that name it, in order and apart. Cloning is cheap.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+/// For each purge still to come, the runs of slots that name it. Cloning is cheap.
+#[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(from = "Runs", into = "Runs")]
-pub struct Owed(Runs, usize);
+pub struct Owed(Runs, usize, Order);
+
+/// Whether each purge's runs are known to ascend, with gaps between them.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Order {
+    #[default]
+    Kept,
+    Unknown,
+}
 
 type Runs = OrdMap<u64, Vector<Positions>>;
 
 impl From<Runs> for Owed {
     fn from(runs: Runs) -> Self {
-        let mut owed = Self::default();
-        for (purge, runs) in runs {
-            runs.into_iter().for_each(|run| owed.expect(run, purge));
-        }
-        owed
+        let count = runs.values().map(Vector::len).sum();
+        let ascend = |runs: &Vector<Positions>| {
+            runs.iter().zip(runs.iter().skip(1)).all(|(one, next)| one.end < next.start)
+        };
+        let order = if runs.values().all(ascend) { Order::Kept } else { Order::Unknown };
+        Self(runs, count, order)
+    }
+}
+
+/// Without the order, which a load may know better.
+impl std::fmt::Debug for Owed {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_tuple("Owed").field(&self.0).field(&self.1).finish()
     }
 }
 
@@ -26,11 +42,6 @@ impl From<Owed> for Runs {
     fn from(owed: Owed) -> Self {
         owed.0
     }
-}
-
-/// The place of the first run that ends at `position` or later.
-fn first_reaching(runs: &Vector<Positions>, position: u64) -> usize {
-    runs.binary_search_by_key(&position, |run| run.end).unwrap_or_else(|at| at)
 }
 
 impl Owed {
@@ -71,16 +82,34 @@ impl Owed {
     }
 
     /// Notes that the commit at `purge`, which is still to be read, must purge `positions`.
-    pub fn expect(&mut self, mut positions: Positions, purge: u64) {
+    pub fn expect(&mut self, positions: Positions, purge: u64) {
         let runs = self.0.entry(purge).or_default();
-        let at = first_reaching(runs, positions.start);
-        while runs.get(at).is_some_and(|run| run.start <= positions.end) {
-            let run = runs.remove(at);
-            positions = run.start.min(positions.start)..run.end.max(positions.end);
-            self.1 -= 1;
+        match runs.back_mut() {
+            Some(run) if run.end == positions.start => run.end = positions.end,
+            last => {
+                if last.is_some_and(|run| run.end > positions.start) {
+                    self.2 = Order::Unknown;
+                }
+                runs.push_back(positions);
+                self.1 += 1;
+            }
         }
-        runs.insert(at, positions);
-        self.1 += 1;
+    }
+
+    /// Sorts each purge's runs, and joins those that meet, so that they can be searched by halving.
+    pub fn put_in_order(&mut self) {
+        if self.2 == Order::Unknown {
+            for (purge, runs) in std::mem::take(self).0 {
+                let (mut runs, mut end) = (Vec::from_iter(runs), 0);
+                runs.sort_unstable_by_key(|run| run.start);
+                for run in runs {
+                    if run.end > end {
+                        self.expect(run.start.max(end)..run.end, purge);
+                        end = run.end;
+                    }
+                }
+            }
+        }
     }
 
     /// The runs that await a purge at `position` or later.
@@ -90,8 +119,13 @@ impl Owed {
 
     /// The first position from `start` on that `purge` is not yet expected to take.
     pub fn first_unexpected(&self, start: u64, purge: u64) -> u64 {
-        let run = self.0.get(&purge).and_then(|runs| runs.get(first_reaching(runs, start)));
-        run.filter(|run| run.start <= start).map_or(start, |run| run.end)
+        if let Some(runs) = self.0.get(&purge).filter(|_| self.2 == Order::Kept) {
+            let at = runs.binary_search_by_key(&start, |run| run.end).unwrap_or_else(|at| at);
+            return runs.get(at).filter(|run| run.start <= start).map_or(start, |run| run.end);
+        }
+        let mut runs = Vec::from_iter(self.0.get(&purge).into_iter().flatten());
+        runs.sort_unstable_by_key(|run| run.start);
+        runs.into_iter().fold(start, |at, run| if run.contains(&at) { run.end } else { at })
     }
 
     /// Whether a purge is awaited at one of `positions`. If not, messages there need not be read.
@@ -112,11 +146,14 @@ mod tests {
     use crate::{Content, Entry, GroupId, SecretKey, StreamId};
 
     #[test]
-    fn runs_that_meet_are_joined_in_whatever_order_they_come() {
+    fn runs_are_found_alike_once_they_are_in_order() {
         let mut owed = Owed::default();
         [20..22, 1..3, 9..10, 5..7, 3..4, 6..15].into_iter().for_each(|run| owed.expect(run, 99));
-        assert_eq!((Vec::from_iter(owed.beyond(0)), owed.runs()), (vec![1..4, 5..15, 20..22], 3));
-        assert_eq!([0, 1, 4, 14, 22].map(|at| owed.first_unexpected(at, 99)), [0, 4, 4, 15, 22]);
+        for runs in [6, 3] {
+            let found = [0, 1, 4, 14, 22].map(|at| owed.first_unexpected(at, 99));
+            assert_eq!((found, owed.runs()), ([0, 4, 4, 15, 22], runs));
+            owed.put_in_order();
+        }
     }
 
     #[test]

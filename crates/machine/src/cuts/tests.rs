@@ -347,3 +347,46 @@ fn a_seal_in_each_circle_takes_little_room_and_counts_towards_a_checkpoint() {
         .map(|bytes| bytes / streams.len() as u64);
     assert!(taken < 2 << 10 && counted >= row_bytes::VERSION_BYTES, "{taken}, {counted}");
 }
+
+#[test]
+fn a_cut_of_format_5_is_timed_as_it_was_then() {
+    let phase = (NOW + 20 + Time::from(id().group.0[0])) % 10;
+    let (beat, taken) = (NOW + 20 - phase, Some(Taken { earliest: 500, latest: 501 }));
+    for (format, shown, earliest) in [(5, beat, 493), (FORMAT, beat + 7, 500)] {
+        let mut pair = Pair::with_standby(false);
+        pair.target.replay_as(format);
+        assert!(pair.send(&[], NextStep::Cut { heads: pair.heads(), time: beat + 7, taken }));
+        let timing = pair.target.last_cut(&pair.target.groups[&id()]).timing();
+        assert_eq!(timing, Some(Timing { shown, taken: Taken { earliest, latest: earliest + 1 } }));
+    }
+}
+
+#[test]
+fn an_offer_of_format_5_erases_a_standbys_copy_that_a_loss_has_passed() {
+    let (old, server) = (chain(), key(SERVER).public());
+    let order = key(OWNER).sign(old.loss_order(server));
+    let loss = key(SERVER).sign(old.loss((server, key(STRANGER).public()), 1, 0, Some(order)));
+    let lost =
+        Arc::new((*old).clone().appended(&[guildhall_protocol::Record::Loss(loss)]).unwrap());
+    for (format, copies) in [(5, 1), (FORMAT, 2)] {
+        let mut pair = Pair::with_standby(false);
+        pair.target.replay_as(format);
+        let new = TenureState::of_standby(id().next(), 2, lost.clone());
+        pair.target.begin_copy(new, &mut pair.changes);
+        assert_eq!(pair.target.groups.len(), copies);
+    }
+}
+
+#[test]
+fn a_copy_of_format_5_owes_no_more_ranges_than_one_commit_can_list() {
+    for (format, owed) in [(5, 2048), (FORMAT, 2100)] {
+        let mut pair = Pair::with_standby(false);
+        (0..4200).for_each(|_| pair.say(wide()));
+        assert!(pair.send(&[(wide(), 1)], pair.cut()));
+        pair.target.replay_as(format);
+        let row =
+            |at: u64| Foretold { stream: wide(), purge: 5000, positions: 2 * at + 1..2 * at + 2 };
+        assert!(pair.step(TargetStep::Purged((0..2100).rev().map(row).collect())));
+        assert_eq!(pair.target.groups[&id()].streams[&wide()].owed.runs(), owed);
+    }
+}

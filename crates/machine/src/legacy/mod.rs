@@ -5,3 +5,4 @@ pub mod format1;
 pub mod format2;
 pub mod format3;
 mod late_joins;
+mod standbys;
