@@ -118,6 +118,25 @@ fn only_another_members_message_in_a_chosen_stream_or_an_offer_wakes_and_only_on
 }
 
 #[test]
+fn a_backup_and_a_refill_carry_the_rows_that_a_later_release_has_added() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.site("home").await;
+        let (service, user) = (Service::at(&home), sleeper(&scene, &home).await);
+        doze(&user, PHONE, &[scene.stream]).await.unwrap();
+        let mut keeper = Keeper::new(&scene.world, "keeper", &home);
+        keeper.config.command_set = 1;
+        keeper.back_up().await.unwrap();
+        keeper.restore(&home, &[2]).await;
+        home.settle().await;
+        home.crash(2);
+        (0..2).for_each(|replica| service.attach(&home, replica));
+        scene.say("after the restore").await;
+        assert_eq!(service.count().await, 1);
+    });
+}
+
+#[test]
 fn a_sleep_outlasts_restarts_a_handoff_and_a_failing_service() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
