@@ -120,6 +120,9 @@ impl Known {
 type FiledOrder = Arc<Signed<LossOrder>>;
 type StoredLosses = (u32, Ending<FiledOrder, Vec<Known>>);
 
+/// Marks a beaten branch among the stored rivals, which have no loss number of their own.
+const BEATEN: u32 = u32::MAX;
+
 /// A [`Known`] as it is stored. One that has heard of no loss has the bytes of earlier formats.
 #[derive(Serialize, Deserialize)]
 struct Stored {
@@ -130,7 +133,7 @@ struct Stored {
 
 impl From<Known> for Stored {
     fn from(Known { chain, card, rival_loss, order, mut rivals, beaten }: Known) -> Self {
-        rivals.extend(beaten.into_iter().map(Known::from));
+        rivals.extend(beaten.into_iter().map(|it| Known { rival_loss: BEATEN, ..it.into() }));
         let rivals = Some(rivals).filter(|it| !it.is_empty());
         let has_more = rival_loss > 0 || order.is_some() || rivals.is_some();
         let added = has_more.then(|| (rival_loss, Ending::new(order, rivals)));
@@ -144,7 +147,7 @@ impl From<Stored> for Known {
         let (rival_loss, rest) = added.unwrap_or((0, Ending::Absent));
         let (order, rivals) = rest.split();
         let mut rivals = rivals.unwrap_or_default();
-        let beaten = rivals.extract_if(.., |it| chain.contest(&it.chain) == Contest::Loses);
+        let beaten = rivals.extract_if(.., |it| it.rival_loss == BEATEN);
         let beaten = beaten.map(|it| it.chain).collect();
         Self { chain, card, rival_loss, order, rivals, beaten }
     }
