@@ -329,6 +329,10 @@ impl Run {
                 stage.record.count("retracted");
                 self.retracted.lock().push(text);
             }
+            // A loss has taken it meanwhile, and its author wants it gone.
+            Err(Error::Refused(Refusal::NoSuchTarget)) => {
+                tracing::info!("{text} is lost as it is retracted")
+            }
             Err(Error::Refused(_)) => _ = self.receipted.lock().entry(text).or_insert(position),
             Err(_) => {}
         }
