@@ -10,6 +10,8 @@ Most of the 35 or so stories ran once, on a busy machine. They are others than [
 | [K1941](../bugs/K1941-a-stored-key-is-called-not-replaced.md) | Cut a group from the user's home, and run `key replace --timeout 3s`. | It said that the key was not replaced, and it was. Mended, and the script now passes. |
 | [K1942](../bugs/K1942-users-never-learn-their-homes-new-addresses.md) | Move a home's replicas one at a time. | Its users lose it. |
 | K1943 | Register and join from Python, and run `key restore HOME`. | "That home has no account for this phrase". |
+| [K1944](../bugs/K1944-a-mass-rescue-takes-a-group-from-its-healthy-successor.md) | Hand a group on while its standby is cut off, and then rescue the old server's groups. | The successor's commits are declared lost. It showed when ten stories ran again on a debug build of `04d538eb`. |
+| [K1945](../bugs/K1945-a-lost-channel-gets-another-id-under-a-new-key.md) | Lose a channel, replace its maker's key, and repeat. | Its messages are refused. |
 | K1940 | Restore a group's server and its standby, or restore the server under 0.6.0 and upgrade both. Rescue. | Exit 8, although the server answers. **This is now meant:** a restored server gives no word (K1591), and a restored standby knows no witness. `--risk-fork` and `group reopen` both work. |
 
 Smaller things have no id:
@@ -30,7 +32,7 @@ Where a story had a steady writer, each receipt was looked up in the final histo
 | No receipt beside a rescue | A rescue signed ahead, and then a handoff, a dismissal with the standby restored, a new owner, a renewal, or a withdrawn standing order. A handoff while the standby is down. A witness that is restored or emptied. A rescue during a vote-out and an old disk at the standby. |
 | Saved | Five voters go down to two, which die, and the three others return: no receipt, with or without `--lost`. The same for three, with an old disk. A learner that is cut off shows nothing stale. |
 | Replicas change while the server serves | At both ends of 17 handoffs, with learners. At a standby, which then rescues. At an authority with a standby, a home and a tail. |
-| Losses are told, and can be repeated | A lockdown, a cleared raid, an archived channel and a new one. A replaced key stays out after a restore. |
+| Losses are told, and can be repeated | A lockdown, a cleared raid, an archived channel and a new one. A replaced key stays out after a restore. The channel held only with no replacement (K1945). |
 | 0.6.0 goes on | Killed with a replica behind, upgraded and grown to five. Its disk and its backup come back later. Upgraded while held, with a lost ban. |
 | Python | A bot with an outbox, through a restore, a lockdown, a handoff and kills: each answer once, and its lost ban repeated. |
 

@@ -616,3 +616,22 @@ fn a_replacement_does_not_pass_over_a_group_whose_file_is_damaged() {
     laptop.with(&phrase, "key replace", 0);
     assert!(is_shut_out(&phone));
 }
+
+#[test]
+#[should_panic(expected = "K1945: the message is refused for good")]
+fn a_lost_channel_and_its_message_are_repeated_under_a_new_key() {
+    let world = World::new();
+    let mut ember = world.server("ember", 3);
+    let ((ada, _), config) = (world.guild(&ember), config(&ember));
+    let phrase = ada.save_phrase();
+    ada.ok(&format!("backup kept {config}"));
+    ada.ok("channel create Guild calm");
+    ada.ok("send Guild/calm hello");
+    ada.with(&phrase, "key replace", 0);
+    destroy(&mut ember);
+    ada.ok(&format!("restore kept {config} --replica 0"));
+    start(&mut ember);
+    ada.ok(&format!("server reopen {config} --anyway"));
+    ada.run("lost Guild --repeat", b"");
+    assert_eq!(ada.messages("Guild/calm"), ["hello"], "K1945: the message is refused for good");
+}

@@ -586,3 +586,23 @@ fn a_standby_can_rescue_as_soon_as_it_says_that_its_copy_is_whole() {
         scene.owner.rescue(None).await.unwrap();
     });
 }
+
+#[test]
+#[should_panic(expected = "K1944: a healthy successor has lost the group")]
+fn a_rescue_of_one_servers_groups_leaves_those_that_it_has_handed_on() {
+    run(async {
+        let it = Three::new().await;
+        let (scene, target) = (&it.scene, it.scene.site("target").await);
+        name_witness(&target, &it.witness);
+        scene.owner.sign_rescue_ahead().await.unwrap();
+        sleep(seconds(2)).await;
+        [&scene.first, &target].into_iter().for_each(|site| part(scene, site, &it.standby));
+        it.standby.each(|node| scene.world.cut("owner:0", node.address()));
+        scene.owner.hand_off(&target.hint()).await.unwrap();
+        scene.first.crash_all();
+        scene.say("saved at the target").await;
+        sleep(seconds(3)).await;
+        it.standby.server(0).rescue(scene.first.key(), false).await.unwrap();
+        assert_eq!(it.standby.status(0).groups, 0, "K1944: a healthy successor has lost the group");
+    });
+}
