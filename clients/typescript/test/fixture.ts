@@ -13,10 +13,10 @@ import { build, findProgram } from "./cluster.js";
 
 export type Fixture = Awaited<ReturnType<typeof startFixture>>;
 
-export async function startFixture(format = "1") {
+export async function startFixture(format = "1", ...options: "no-jump"[]) {
   const helper = build("--workspace", "--example", "serve_released");
   const program = findProgram();
-  const servers = spawn(helper, [program, format], { stdio: ["pipe", "pipe", "inherit"] });
+  const servers = spawn(helper, [program, format, ...options], { stdio: ["pipe", "pipe", "inherit"] });
   const exited = once(servers, "exit");
   const { value: line } = await createInterface(servers.stdout)[Symbol.asyncIterator]().next();
   assert.ok(line, "the fixture's servers did not start");

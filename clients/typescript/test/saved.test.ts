@@ -71,7 +71,7 @@ test("a lost receipt is caught after others write past it", limit, async (contex
 });
 
 test("what a former tenure signed outside its seal is told once, and then given up", limit, async (context) => {
-  const original = await startFixture();
+  const original = await startFixture("1", "no-jump");
   context.after(original.stop);
   const [writer, reader] = [await tess(original), await tess(original)];
   const lost: { saved: string; position: bigint }[] = [];
@@ -82,7 +82,7 @@ test("what a former tenure signed outside its seal is told once, and then given 
   }
   await original.stop();
 
-  const restored = await startFixture();
+  const restored = await startFixture("1", "no-jump");
   context.after(restored.stop);
   const { group: other } = await member(restored);
   await restored.handOff();

@@ -207,7 +207,9 @@ impl<'a> Plot<'a> {
         let (heir, hall) = (&self.members[0].0, self.hall.0);
         self.owner.set(hall, Setting::Rule(Guarded(true))).await?;
         let passing = Content::PassOwnership { user: heir.client().user(), record: None };
-        let purge = Content::Purge { ranges: vec![1..2 * PADDING as u64; 1] };
+        let early = history(self.owner, hall).await?;
+        let end = early.iter().take(2 * PADDING).map(Commit::position).max().unwrap_or(0) + 1;
+        let purge = Content::Purge { ranges: vec![1..end; 1] };
         all_land(self.owner, hall, [vec![passing], vec![purge; 3]].concat()).await?;
         heir.pass_ownership(hall, self.owner.client().user()).await.map(drop)
     }

@@ -17,6 +17,10 @@ const PATIENCE: Duration = Duration::from_secs(120);
 /// data on free ports. That takes an upgrade or, since 0.4.0, the operator's word on the copies.
 pub fn start(program: &Path, format: &str, directory: &Path) -> [LocalServer; 3] {
     unpack(format, directory);
+    start_unpacked(program, format, directory)
+}
+
+pub fn start_unpacked(program: &Path, format: &str, directory: &Path) -> [LocalServer; 3] {
     let mut servers = ["ember", "frost", "hearth"].map(|name| adopt(program, directory, name));
     let is_older = format < "3";
     for output in

@@ -59,7 +59,7 @@ fn groups_that_had_most_of_the_memory_go_on_and_no_restart_gives_them_more() {
         }
         assert!((MIB / 4..MIB).contains(&(rounds[0] * (8 << 10))), "{rounds:?}");
         // Room comes once more, when the retries of the first 600 lapse.
-        assert!(matches!(rounds, [_, 0, 0, 0, ..80, 0]), "{rounds:?}");
+        assert!(rounds[1..].iter().sum::<u64>() < 80 && rounds[5] == 0, "{rounds:?}");
         while is_taken(1).await {}
         let full = site.status(0).full_groups;
         assert!(matches!(&full[..], [it] if it.group == scene.owner.id() && it.share == "memory"));

@@ -74,7 +74,9 @@ fn a_session_that_is_behind_tells_what_another_process_of_its_store_was_given() 
                 taken
             };
             let taken = scene.losing(unsaved).await;
-            assert_eq!(lost(&mut session).await, [taken]);
+            // The range begins after the first loss's slot, and so before the jump that `taken` follows.
+            let starts = lost(&mut session).await;
+            assert!(matches!(starts[..], [it] if it <= taken && it >> 40 == taken >> 40));
         });
     }
 }
