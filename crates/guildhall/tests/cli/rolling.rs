@@ -115,7 +115,10 @@ fn nothing_fails_while_a_release_rolls_in_and_out_and_its_first_new_command_ends
         }
         service.list_at(&mut home);
         for replica in 0..3 {
-            upgraded.fails(&wake, Kind::Refused, "its operator must upgrade it");
+            // Each goes to any replica. An upgraded one must refuse too, while another is not.
+            for _ in 0..4 * replica + 1 {
+                upgraded.fails(&wake, Kind::Refused, "its operator must upgrade it");
+            }
             restart(&mut home, replica, Release::This);
         }
         // The group's authority still runs the earlier release.
