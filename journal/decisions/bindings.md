@@ -17,7 +17,7 @@
 **Shown.** The wheel is installed in a new environment outside the checkout, and runs against three real replicas. The guide's bot goes through 31 kills with each answer once. Kotlin runs one story on a JVM.
 Swift is only generated: no compiler for it was at hand.
 
-**A join from Python takes 1.25 to 1.42 times as long as one from Rust**, against a goal of 1.5. The medians of 300 were 8.8 and 11.7 ms against 7.1 and 8.5 in a new group, and 7.6 and 9.9 against 5.3 and 7.8 with 20,000 members (`scripts/measure-door`, two runs on a busy machine).
+**A join from Python takes 1.25 to 1.42 times as long as one from Rust**, against a goal of 1.5. The medians of 300 were 8.8 and 11.7 ms against 7.1 and 8.5 in a new group, and 7.6 and 9.9 against 5.3 and 7.8 with 20,000 members (`clients/python/tests/measure_door.py`, two runs on a busy machine).
 Python's also makes a phrase's keys, and saves the group through a store written in Python. Loopback is the worst case for the ratio.
 
 Building the wheel from cold took 12 core-minutes, much of it for the generator.

@@ -47,7 +47,7 @@ A circle's fold cannot see the group, so there the authority enforces it, as it 
 
 ## Measured
 
-`scripts/measure-door`, with optimized builds and three replicas on loopback. The machine's 32 cores had a load of 80 to 125, which explains more of the differences than size does. Each cell has the medians of two runs of 41 calls, in ms.
+`clients/python/tests/measure_door.py`, with optimized builds and three replicas on loopback. The machine's 32 cores had a load of 80 to 125, which explains more of the differences than size does. Each cell has the medians of two runs of 41 calls, in ms.
 
 | Call | 1 member, 1 timeout | 20,000 members, 16,384 timeouts |
 |---|---|---|

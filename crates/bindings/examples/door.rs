@@ -1,4 +1,4 @@
-//! Times the front door of a new group on this machine. `scripts/measure-door` runs it.
+//! Times the front door of a new group on this machine. `clients/python/tests/measure_door.py` runs it.
 //!
 //!     door costs SERVER MEMBERS TIMEOUTS
 //!     door joins LINK COUNT
