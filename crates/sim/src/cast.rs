@@ -174,6 +174,7 @@ impl Cast {
                 .submit(vec![self.sign_channel(&guild, &guild.handles[0]).await?])
                 .await?;
         }
+        self.open_door(&guild).await?;
         guild.handles.iter().for_each(|handle| self.follow_some(&guild, handle));
         Ok(guild)
     }

@@ -4,16 +4,27 @@ use guildhall_client::Error;
 use guildhall_protocol::{Content, Rule};
 
 use crate::Cast;
+use crate::actions::Action;
 use crate::cast::{Guild, KEEPERS, NO_TAIL};
 use crate::record::Seen;
 
 impl Cast {
+    /// In a run that has the front door, previews begin allowed.
+    pub async fn open_door(&self, guild: &Guild) -> Result<(), Error> {
+        if self.stage.plan.actions.iter().any(|(action, _)| matches!(action, Action::Knock)) {
+            let owner = &guild.handles[0];
+            let allowed = owner.sign(guild.id.stream(), Rule::Previewed(true).into()).await?;
+            self.stage.record.submit(owner, &[allowed]).await?;
+        }
+        Ok(())
+    }
+
     /// What a keeper does about it. Only the owner's are all allowed.
     pub fn door_change(&self, guild: &Guild) -> Content {
         let dice = &self.stage.dice;
         let user = self.users[KEEPERS + dice.index(self.users.len() - KEEPERS)].client.user();
         match dice.index(4) {
-            0 => Rule::Previewed(!dice.one_in(4)).into(),
+            0 => Rule::Previewed(dice.one_in(2)).into(),
             1 => Content::KeepInvite { key: guild.link.doors()[0].1, is_lasting: dice.one_in(2) },
             _ => Content::Timeout { user, for_s: dice.pick(&[0, 2, 5, 600]) },
         }

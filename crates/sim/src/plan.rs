@@ -114,7 +114,7 @@ impl Plan {
             return self.fronts = 2;
         }
         if name == "Door" {
-            self.actions.extend([(Action::Knock, 12), (Action::Door, 8)]);
+            self.actions.extend([(Action::Knock, 36), (Action::Door, 16)]);
         }
         if name == "Channels" || name == "Door" {
             self.actions.push((Action::Channel, 4));
