@@ -33,3 +33,7 @@ A lasting order gives a dishonest standby one order to fork by for the whole app
 | Lineage | It tells a backup that its server has gone back, to the command. A tick is up to 10 s coarse, and a backup has no witness. |
 | Ancestry's runs | They show whether a former server's copy has commits that its successor lacks, without naming a circle. No witness knows of commits. |
 | Stored losses | Logs of 0.6.0 have them. Without them a second restore could miss a reopening that had given receipts. |
+
+## Measured
+
+One run each, with an unoptimized build on a busy machine. One command rescued 1,000 of 1,000 groups in 13 s, of which 12 are the lease. Against real servers of 0.6.0, four orders of upgrades gave no receipt beside a rescue, and the first of them did before.

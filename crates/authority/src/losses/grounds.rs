@@ -15,8 +15,8 @@ pub enum Basis {
     Own,
     /// Any that is filed, for a group that the operator has named.
     Filed,
-    /// The rescue that the owner has signed ahead.
-    Ahead,
+    /// The rescue that the owner has signed ahead, for as long as the group is at this lost server.
+    Ahead(PublicKey),
 }
 
 /// A copy, and the chain and the order by which it would go on.
@@ -42,7 +42,10 @@ impl Grounds {
             Basis::Order(order) => Some(order.clone()).filter(|it| known.chain.awaits(&it.value)),
             Basis::Own => known.order.take().filter(|_| known.chain.current().server == own),
             Basis::Filed => known.order.take(),
-            Basis::Ahead => view.leases.rescue_ahead(&known.chain).cloned(),
+            Basis::Ahead(lost) => {
+                let order = view.leases.rescue_ahead(&known.chain).cloned();
+                order.filter(|_| known.chain.current().server == *lost)
+            }
         };
         let order = known.order.clone();
         let order = order.as_ref().map(|it| &it.value);
@@ -63,7 +66,7 @@ impl Grounds {
         let flaw = match view.copy_for(chain) {
             // Only the owner chooses an earlier copy.
             Ok(_)
-                if matches!(basis, Basis::Ahead)
+                if matches!(basis, Basis::Ahead(_))
                     && (seat == Seat::Chosen || !copy.is_for_rescue(chain, own)) =>
             {
                 Some(Refusal::Torn)

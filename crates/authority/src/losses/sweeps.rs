@@ -83,7 +83,7 @@ impl Authority {
                 }
             }
         }
-        outcomes.extend(Run::new(self, Basis::Ahead, risk).go_on(signed).await);
+        outcomes.extend(Run::new(self, Basis::Ahead(server), risk).go_on(signed).await);
         Ok(outcomes)
     }
 

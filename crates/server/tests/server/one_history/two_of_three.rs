@@ -587,8 +587,8 @@ fn a_standby_can_rescue_as_soon_as_it_says_that_its_copy_is_whole() {
     });
 }
 
+/// K1944
 #[test]
-#[should_panic(expected = "K1944: a healthy successor has lost the group")]
 fn a_rescue_of_one_servers_groups_leaves_those_that_it_has_handed_on() {
     run(async {
         let it = Three::new().await;
@@ -604,5 +604,6 @@ fn a_rescue_of_one_servers_groups_leaves_those_that_it_has_handed_on() {
         sleep(seconds(3)).await;
         it.standby.server(0).rescue(scene.first.key(), false).await.unwrap();
         assert_eq!(it.standby.status(0).groups, 0, "K1944: a healthy successor has lost the group");
+        scene.say("the target goes on").await;
     });
 }
