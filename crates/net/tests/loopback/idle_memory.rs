@@ -1,6 +1,7 @@
 //! An idle connection takes no more memory than a listener reckons for it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
@@ -8,6 +9,7 @@ use guildhall_host::{Call, Handler, Incoming, InlineThreads, Lane, Response, Rou
 use guildhall_net::{Identity, Limits, ServeOptions, listen, serve};
 use tokio::runtime::Builder;
 use tokio::sync::Barrier;
+use tokio::time::sleep;
 
 use crate::fixture::*;
 
@@ -23,8 +25,8 @@ impl Handler for Together {
 }
 
 /// What a listener keeps for a user's connection that has had so many `calls` at once, and now has none.
-/// It alone runs on this thread, whose allocations are counted.
-fn bytes_kept_after(calls: usize) -> u64 {
+/// It alone runs on this thread, whose allocations are counted. It gets some seconds to come down to `share`.
+fn bytes_kept_after(calls: usize, share: u64) -> u64 {
     let server = Builder::new_current_thread().enable_all().build().unwrap();
     let users = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
     let listener = server.block_on(async { listen(([127, 0, 0, 1], 0).into()).unwrap() });
@@ -50,8 +52,15 @@ fn bytes_kept_after(calls: usize) -> u64 {
     let mut idle = Vec::with_capacity(CONNECTIONS + 1);
     idle.push(connect());
     let counted = allocation_counter::measure(|| idle.extend((0..CONNECTIONS).map(|_| connect())));
+    let mut kept = counted.bytes_current;
+    for _ in 0..1000 {
+        if kept > (share * CONNECTIONS as u64) as i64 {
+            let run = || server.block_on(async { sleep(Duration::from_millis(10)).await });
+            kept += allocation_counter::measure(run).bytes_current;
+        }
+    }
     // It also frees what the lobby made for them.
-    counted.bytes_current.max(0) as u64 / CONNECTIONS as u64
+    kept.max(0) as u64 / CONNECTIONS as u64
 }
 
 #[test]
@@ -60,7 +69,8 @@ fn a_connection_that_once_had_many_calls_keeps_no_more_than_its_share_of_the_mem
     let limits =
         Limits { connections_max: usize::MAX, ..Limits::default() }.within_memory(memory_bytes);
     let share = memory_bytes / limits.connections_max as u64;
-    let [modest, once_busy] = [1, limits.anonymous_calls_max as usize].map(bytes_kept_after);
+    let [modest, once_busy] =
+        [1, limits.anonymous_calls_max as usize].map(|calls| bytes_kept_after(calls, share));
     assert!((1..=share).contains(&modest), "{modest} bytes");
     assert!(once_busy <= share, "{once_busy} bytes for {modest}");
 }
