@@ -106,9 +106,16 @@ impl Judge<'_> {
         }
         // Whoever reads backwards holds nothing that a purge could take.
         let is_backwards = matches!(run.expect, Expect::EndsBefore(_));
+        // A screen, unlike one page, may also pass over the messages that are purged at its head.
+        let is_passed = |at: &u64| {
+            !matches!(kind, ReadKind::Messages { .. })
+                && model.purged_by(*at).is_some_and(|purge| purge < run.positions.end)
+        };
         let wanted = skipped.iter().find_map(|skipped| match kind.owes() {
             Mode::Full => Some(skipped.start),
-            Mode::Messages if is_backwards => messages_in(model, skipped.clone()).next(),
+            Mode::Messages if is_backwards => {
+                messages_in(model, skipped.clone()).find(|at| !is_passed(at))
+            }
             Mode::Messages => model.first_counted(skipped.clone()),
             Mode::Heads => None,
         });
