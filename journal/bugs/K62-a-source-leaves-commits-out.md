@@ -190,3 +190,15 @@ The argument holds for a circle that she was put out of unknown to her. It also 
 The expected failure is now a plain test.
 
 **Cost.** An owner who left a circle on another device, or was put out of one, is asked once in that tenure. A program must answer `CirclesMissing`.
+
+## Counting only a signed card
+
+**Not built, and open.** Calls to a home are pinned to its key, so a false address only keeps the target from reaching it. The target's `status` names such a home, and the home sends its card once any of its users brings it the new chain.
+
+| Who would hold the source to a card | Why it was not built |
+|---|---|
+| The target refuses a copy with a home that has none | Any member can name a home that does not exist, and would stop every handoff. |
+| The authority refuses a join that brings none | A program has only its home's key and addresses. While that home is down it could not join, which it can today. |
+| The member's entry says that it came with a card | It works for clients that store their home's card, which none does. It needs a field in the entry, a card in each direct join, and an answer that gives the card out. |
+
+No design covers a home that has moved since. The source commits the later card, so nobody else can show that it had one, and it can keep the earlier.

@@ -139,3 +139,8 @@ So within 40 s a tail is current, or has said that it is not live. A home that a
 **Tests.** `a_home_cannot_make_a_busy_stream_look_idle_for_long`, which was the expected failure, allows 43 s for delivery where it allowed 50. It replaces the test of 131 s. TypeScript's is in `verdicts.test.ts`.
 
 The remaining 40 s have the expected failure `a_muted_tail_is_noticed_about_as_soon_as_a_frozen_one`, in `whole/stated_limits.rs`. It allows 20 s, which the pushed MAC would meet.
+
+## Why it is a limit
+
+Every design only changes the number. Between two words of the authority, an idle stream and a muted one are the same bytes, so a reader is wrong about it for as long as those words are apart, plus the lag that it allows an honest home.
+The promise states that time, and no answer within it is false: each commit that is shown is true, and in order. An application can shorten it with `spot_check_after`. The pushed MAC would make 15 s cheaper, and is work on cost.

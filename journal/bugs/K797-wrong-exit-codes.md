@@ -16,4 +16,10 @@ TypeScript does not count copies, and gives `OutcomeUnknown` with the cause.
 **Tests.** Two in `true_words.rs`, and `a_block_is_final_for_a_write_only_if_no_home_has_had_it`. Three older tests expected 0 of such a join, and now expect 4 or 8.
 Two that expected 7 on real processes now take the code that fits the message, since load decides whether a second replica is asked.
 
-**Open.** The write through a home has an expected failure in `known/blocked_writes.rs`.
+The write through a home has an expected failure in `known/blocked_writes.rs`.
+
+## Why the rest is a limit
+
+"Outcome unknown" is the true answer there. In one world the home drops the entry. In the other it sends it again once the block is lifted or the quota has refilled, before its deadline, and it lands. The client has the same bytes in both.
+Only an authority that remembers the refusal can rule the second out, and remembering is a write to its log. If it did so for every refused write, a quota would limit nothing. If it did so for a few, the next would be unknown again.
+The error names its cause, and the entry can be submitted again with no risk of landing twice.
