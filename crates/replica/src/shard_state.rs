@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
 use crate::Config;
+use crate::agreement::Agreement;
 use crate::checkpoints::Checkpoints;
 use crate::cuts::Cuts;
 use crate::disk::{Calls, Chores, Usage};
@@ -67,6 +68,7 @@ pub struct ShardState {
     pub(crate) fold_mark: FoldMark,
     pub(crate) start: crate::stop_marks::Start,
     pub comparison: Comparison,
+    pub agreement: Arc<Agreement>,
     pub(crate) cuts: Cuts,
     pub usage: Usage,
     pub authors: crate::quotas::Authors,
@@ -96,7 +98,7 @@ impl ShardState {
         archive: Archive,
         view: View,
     ) -> Self {
-        let duties = Duties::default();
+        let (duties, view) = (Duties::default(), Arc::new(view));
         let streams = view.groups.values().flat_map(|group| group.streams.values());
         streams.for_each(|stream| archive.report_holes(stream));
         Self {
@@ -108,7 +110,8 @@ impl ShardState {
             unsettled: Mutex::new(
                 view.groups.values().filter(|it| is_unsettled(it)).map(|it| it.id()).collect(),
             ),
-            views: watch::Sender::new(Arc::new(view)),
+            agreement: Agreement::new(&view).into(),
+            views: watch::Sender::new(view),
             phases: watch::Sender::new(()),
             untold: Mutex::default(),
             unreached_homes: Mutex::default(),
@@ -206,6 +209,7 @@ impl ShardState {
         let mut old = view;
         let footprint = self.footprint().after(&self.view(), &old);
         *self.footprint.lock() = footprint;
+        self.agreement.publish(&self.view(), &old, &changes.steps);
         self.views.send_modify(|view| {
             std::mem::swap(view, &mut old);
             wake_tails(&self.hubs, &self.fanout, view, &changes);

@@ -1,0 +1,24 @@
+# A replica signs only heads that a fellow has had
+
+**Problem.** A replica whose state was wrong signed it until the next comparison, about 12 s ([K67](../bugs/K67-two-faults-lose-commits-silently.md#a-replica-whose-state-is-wrong)). An earlier attempt held back each view until a peer's digest matched.
+It cost a round trip, and hung 8 runs of 29, since a refill reads the published view.
+
+**Design.** Views are published as before, and only *signing* waits.
+
+- A view's *sum* is the XOR of eight bytes of each head that its server may sign. An id covers its stream's history and state.
+- Each replica keeps a call open to each fellow, on which it is sent the sum after each command. A sum names a state by itself, so no index of the log is compared, and replicas need not publish at the same entries.
+- An answer is signed once a fellow has had that sum or a later one. Tails are filled from the latest such view, and never wait.
+- The sum is taken anew from the difference of two views at each publication. So a change of heads that is no commit cannot leave it wrong.
+
+| Option, weighed on paper | Why not |
+|---|---|
+| Hold back the view | Refills, checkpoints and every wait on the log would depend on a fellow. |
+| Ask a fellow before each signature | A round trip |
+| Compare only at a start | It passes the expected failure, and misses memory that fails later. |
+| A digest of all state after each entry | A clone of the view for each entry |
+
+**Cost.** No round trip, but at a follower half of one: both followers apply an entry at about the same moment, and the other's word must then cross. At the leader that word comes with the acknowledgement.
+On simulated time, with 20 ms for every message, a write takes 80 ms at the leader and 100 ms at a follower. One round trip in the log gives 80. Processor time, and a join under load, were not measured.
+Each publication with a commit sends a small frame to each fellow. With one replica down, answers wait for the slower of the other two to apply, where they waited only for its disk.
+
+**What it does not cover.** A wrong refusal changes no head. A fault between the comparison and the signature is not seen. A handoff's copy is not held back, and is checked by its target and the owner's mandate. A log with one voter has nobody to ask.
