@@ -57,7 +57,8 @@ impl LocalTenure {
             return Ok(PeerFrame::No);
         }
         let mut all = self.authority.last_heads.lock();
-        if all.insert(self.id, (caller, statement)).is_none() {
+        // Not for each new copy, which would make naming many groups quadratic.
+        if all.insert(self.id, (caller, statement)).is_none() && all.len().is_power_of_two() {
             all.retain(|id, _| self.replica().shard(id.group).view().groups.contains_key(id));
         }
         Ok(PeerFrame::Yes)
