@@ -26,3 +26,5 @@ How long the order takes shows how much was fetched, as a handoff's time does (K
 **A target's copy.** Any later record ended its entrustment, so the loss that passed it over also barred the way back. A `Loss` can now name the place in the chain where the word was given, if another loss has followed. The place is named because a verifier would else try a signature for each record.
 
 **Tests.** `saved/hidden_surplus.rs`, `a_group_goes_back_to_the_copy_of_a_target_that_a_reopening_passed_over`, and five vectors that both clients run.
+
+**A wrong turn.** The standby first chose each request's cut from all that the asker had received, so the cut's end moved on with every request, and none was folded before the last. Past 8 MiB the fetch would have been dropped. A test that cut it short showed that.

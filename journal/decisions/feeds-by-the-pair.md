@@ -17,5 +17,19 @@ The other options were weighed on paper.
 
 While a standby does not answer, only the beat is retried, and no group's turn begins.
 
+**Measured** in release builds, on one machine whose load was 60 to 160. One run each, but two of the 8,000 idle groups now.
+
+| | Before | Now |
+|---|---|---|
+| 8,000 idle groups: cores of six replicas; all traffic | 1.9; 2.7 MB/s | 0.1; 0.1 MB/s |
+| 20,000 | | 0.14; 0.1 MB/s |
+| 8,000: the slowest of eight first writes after all restart | | 0.6 s |
+| One command rescues them, with a named witness | 8,000 in 24 s | 20,000 in 24 s |
+
+200 groups cost as much as 8,000 do. A start still costs by the group: each is asked about, and each home sends its card to each.
+
+**A test that rested on its seed.** `the_lag_counts_the_time_that_a_cut_was_on_its_way` took a change of the copy's date for the cut's arrival. On seed 4 of 12 the timer's last cut had the burst's own second, so the date changed only with the next cut, and nothing was missing.
+On the others it stopped at an early cut, and never saw the timed one. The lag was right throughout. It now waits for the burst's commits.
+
 **Costs.** A quiet group's lag reads 4 to 9 s, where it read 0 to 11. A rescue may keep messages 4 s beyond their retention. A line commits every 4 s at the standby, so a pair with a single group pays more than it did. A change of leader rewrites each copy's mark.
 A cut that takes over a period shows in the lag, whatever stream it is of. A slow cut did before.

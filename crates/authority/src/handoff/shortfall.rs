@@ -111,9 +111,10 @@ impl LocalTenure {
                     return Ok(PeerFrame::No);
                 }
             }
-            let sizes = heads.iter().map(|it| (it.stream, it.position + 1)).chain(waiting);
-            let pass = Pass::new(copy, &sizes.collect());
-            let cut = pass.split(&waypoints, archive, reach)?.map_or(pass, |(first, ..)| first);
+            let pass =
+                Pass::new(copy, &heads.iter().map(|it| (it.stream, it.position + 1)).collect());
+            let cut =
+                pass.rest_of_cut(&waiting.into_iter().collect(), &waypoints, (archive, reach))?;
             // An answer is shorter than a request may be.
             let (runs, rest) = cut.next_within(CHUNK_BYTES / 2, archive, reach)?;
             Ok(PeerFrame::Shortfall { runs, is_whole: rest.is_done() })

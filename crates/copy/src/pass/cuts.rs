@@ -93,6 +93,32 @@ impl Pass {
         Ok(Some((first, NextStep::Cut { heads, time, taken: None }, rest)))
     }
 
+    /// What is left of the first cut that includes `waiting`, the sizes that a receiver has come to within
+    /// this pass. So a sender that remembers nothing keeps to one cut, request after request.
+    pub fn rest_of_cut(
+        &self,
+        waiting: &Sizes,
+        waypoints: &Waypoints,
+        (archive, reach): (&Archive, Reach),
+    ) -> Result<Self, ReadError> {
+        let starts = |pass: &Self| Sizes::from_iter(pass.left.iter().map(|it| (it.1, it.2 - it.0)));
+        let mut later = self.clone();
+        let ends = loop {
+            let Some((.., rest)) = later.split(waypoints, archive, reach)? else {
+                break Sizes::new();
+            };
+            let ends = starts(&rest);
+            if ends.iter().all(|(id, end)| waiting.get(id).is_none_or(|size| size <= end)) {
+                break ends;
+            }
+            later = rest;
+        };
+        let left = self.left.iter().map(|&(count, id, end)| {
+            (id, *waiting.get(&id).unwrap_or(&(end - count))..*ends.get(&id).unwrap_or(&end))
+        });
+        Ok(Self::of(self.group.clone(), left))
+    }
+
     /// The streams' sizes at the first cut after [`CUT_BYTES`], and its date. `None` if that is the end.
     fn early_cut(
         &self,
