@@ -32,3 +32,5 @@ To refuse in that story, a command must first hear from every saved group, and a
 In the story that remains, the word names the group that this device lists under it, and that group's own snapshot confirms the name. Nothing goes to a group that the user did not mean by what they were last shown.
 To know that no other group has taken the name, a command must hear from every saved group. In one world a silent group has been renamed, and in the other not, so either a dead server stops every command by name, or the story stands.
 To ask those that do answer would also let the owner of any other group make the user's next command fail, by a rename. An id always means one group.
+
+A second reader, a model, found that this holds.

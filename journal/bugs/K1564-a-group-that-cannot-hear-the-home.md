@@ -1,6 +1,6 @@
 # K1564: an unlisted group that cannot hear the home keeps the old key
 
-**Fixed, but for a server that has not reached the home since the join.**
+**Narrowed.** A limit for a server that has not reached the home since the join, and open if it restarts before it does.
 
 It took two faults: the device that joined never listed the group, and the group's server was cut off from the home when the key was replaced. `key replace` succeeded, and the old key worked there until the link was back.
 
@@ -18,6 +18,7 @@ So both clients call that group as they do any listed one. They bring it the key
 
 **What no design closes.** The server has not reached the home since the join. The home and the other device have then been sent no byte about it, so they hold what they would had there been no join. To refuse that join would lock out every user of a dead home.
 
-**A price.** What waits to be told is in one replica's memory, 4,096 joins for each home. If that replica restarts first, or more are waiting, the group is as before the fix: it needs the link at the replacement.
+**Open.** What waits to be told is in one replica's memory, 4,096 joins for each home. If that replica restarts first, or more are waiting, the group is as before the fix: it needs the link at the replacement.
+Keeping them in the log would close that. The expected failure is `a_home_hears_of_a_join_although_the_authority_restarts_first`.
 
 **Tests,** in `crates/client/tests/client/key_logs.rs`. `a_replacement_reaches_a_group_that_nobody_lists_and_that_cannot_hear_the_home` was the expected failure. It now cuts the link a second after the join, and the limit's test cuts it before.

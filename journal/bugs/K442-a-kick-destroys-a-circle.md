@@ -63,7 +63,7 @@ It is a rule of the authority, kept as a mark among the refusals. A rule of the 
 
 ## Seniors
 
-A senior governs the group, or has been in it for over a week. In a guarded stream a moderator removes at most 32 of them in 24 hours, and a purge that takes a senior's text counts against the 1,024 positions a day that old messages have.
+A senior governs the group, or has been in it for over a week. In a guarded stream a moderator removes or times out at most 32 of them in 24 hours, and a purge that takes a senior's text counts against the 1,024 positions a day that old messages have.
 
 | Question | Answer |
 |---|---|

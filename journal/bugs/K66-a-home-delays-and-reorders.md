@@ -144,3 +144,5 @@ The remaining 40 s have the expected failure `a_muted_tail_is_noticed_about_as_s
 
 Every design only changes the number. Between two words of the authority, an idle stream and a muted one are the same bytes, so a reader is wrong about it for as long as those words are apart, plus the lag that it allows an honest home.
 The promise states that time, and no answer within it is false: each commit that is shown is true, and in order. An application can shorten it with `spot_check_after`. The pushed MAC would make 15 s cheaper, and is work on cost.
+
+**A second reader, a model:** that holds only for *some* time. The 40 s are a price, which the pushed MAC would lower, so the bug stays open.

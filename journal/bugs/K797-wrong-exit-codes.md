@@ -18,8 +18,10 @@ Two that expected 7 on real processes now take the code that fits the message, s
 
 The write through a home has an expected failure in `known/blocked_writes.rs`.
 
-## Why the rest is a limit
+## An argument that the rest is a limit
 
 "Outcome unknown" is the true answer there. In one world the home drops the entry. In the other it sends it again once the block is lifted or the quota has refilled, before its deadline, and it lands. The client has the same bytes in both.
 Only an authority that remembers the refusal can rule the second out, and remembering is a write to its log. If it did so for every refused write, a quota would limit nothing. If it did so for a few, the next would be unknown again.
 The error names its cause, and the entry can be submitted again with no risk of landing twice.
+
+**A second reader, a model, refuted this.** The authority could sign the refusal, and keep it final by refusing that author until the entry's deadline. That is one mark for each author, and not for each write. It was not built, so the bug stays open.

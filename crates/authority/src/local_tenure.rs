@@ -10,7 +10,7 @@ use guildhall_machine::{
 };
 use guildhall_protocol::{
     Ask, ByUser, Chain, Contact, Content, Frame, HandoffOutcome, Hash, Head, Problem, Refusal,
-    Signed, Statement, Verdict, Wanted,
+    Signed, Statement, Time, Verdict, Wanted,
 };
 use guildhall_replica::{Answer, Replica, Reply, Shard, bad_request};
 
@@ -276,14 +276,14 @@ impl LocalTenure {
         }
     }
 
-    /// While the clocks claim a later time than is believed, nobody can say whether an invite that
+    /// While the clocks claim a later time than is believed, nobody can say whether an invite or pass that
     /// ends between the two has expired. So its use is put off, neither admitted nor refused. So is
     /// its making, since its lifetime was counted from the time that is in doubt.
     async fn check_invites(&self, writes: &[Write]) -> Answer<()> {
         if self.shard().log.unconfirmed_time().is_none() {
             return Ok(());
         }
-        let (cut, time) = (self.current().await?, self.shard().time());
+        let cut = self.current().await?;
         let expiry = |Write { addressed, .. }: &Write| {
             let key = match &addressed.entry.content {
                 Content::Invite { terms, .. } => return Some(terms.expires),
@@ -292,13 +292,20 @@ impl LocalTenure {
                 _ => return None,
             };
             let state = cut.group.streams.get(&addressed.stream)?.state();
-            Some(state.live_invite(key, cut.time)?.expires)
+            Some(
+                state
+                    .live_invite(key, cut.time)?
+                    .expires
+                    .min(addressed.entry.annex.pass.unwrap_or(Time::MAX)),
+            )
         };
-        match writes.iter().filter_map(expiry).any(|last| cut.group.due(last, 1, &time) != Due::No)
-        {
-            true => Err(Problem::Unavailable.into()),
-            false => Ok(()),
-        }
+        writes.iter().filter_map(expiry).try_for_each(|last| self.check_unexpired(&cut, last))
+    }
+
+    /// Puts a request off if what lasts until `last` has ended by the clocks' word alone.
+    pub(crate) fn check_unexpired(&self, cut: &Cut, last: Time) -> Answer<()> {
+        let is_live = cut.group.due(last, 1, &self.shard().time()) == Due::No;
+        is_live.then_some(()).ok_or(Problem::Unavailable.into())
     }
 
     /// Ends the request unless it is `authentic` and unexpired. A statement names an ask by a digest

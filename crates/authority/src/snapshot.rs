@@ -189,6 +189,10 @@ impl LocalTenure {
             let wide = cut.group.group_wide().filter(|_| is_signed).ok_or(Refusal::InviteInvalid);
             let preview = wide.and_then(|it| it.preview((user, admission), cut.time));
             let preview = preview.map_err(|refusal| cut.refuse(claim.digest, refusal))?;
+            let invite =
+                wide.ok().and_then(|it| it.state().live_invite(&admission.invite, cut.time));
+            let mut lasts = invite.map(|it| it.expires).into_iter().chain(admission.pass);
+            lasts.try_for_each(|last| self.check_unexpired(&cut, last))?;
             let (heads, verdict) = (vec![preview.header.head()], Verdict::Preview(preview.into()));
             let statement = cut.sign(Some(claim.digest), heads, vec![verdict]);
             return Ok(one(self.stapled(Frame::Verdicts(statement).to_bytes())));

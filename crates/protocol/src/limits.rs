@@ -37,7 +37,7 @@ pub const MISSING_RANGES_MAX: usize = 2048;
 /// In a [guarded](crate::Rules::guarded) stream, positions in one purge by a moderator. Also in all
 /// of their purges of one day that begin before what is [recent](RECENT_S), or take a senior's text.
 pub const PURGE_POSITIONS_MAX: u32 = 1024;
-/// In a guarded stream, the seniors whom a moderator may kick or ban in any 24 hours.
+/// In a guarded stream, the seniors whom a moderator may kick, ban or time out in any 24 hours.
 pub const SENIOR_REMOVALS_MAX: u32 = 32;
 /// 7 days. A moderator can purge any number of younger messages, by members who are no older.
 pub const RECENT_S: u32 = 7 * 24 * 3600;

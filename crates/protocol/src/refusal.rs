@@ -82,7 +82,7 @@ pub enum Refusal {
     /// See [`crate::Rules::guarded`].
     #[error(
         "only the owner can set the retention, purge over 1,024 positions at once, purge over \
-         1,024 a day that are older than 7 days or by members who are, remove over 32 such members \
+         1,024 a day that are older than 7 days or by members who are, remove or time out over 32 such members \
          a day, or remove the owner of a circle that you are in"
     )]
     Guarded,

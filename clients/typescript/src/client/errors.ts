@@ -41,8 +41,8 @@ const BY_RULE: Partial<Record<Refusal, string>> = {
   NoCircles: "only moderators can make circles in this group",
   Guarded:
     "only the owner can set the retention, purge over 1,024 positions at once, purge over 1,024 a day that are " +
-    "older than 7 days or by members who are, remove over 32 such members a day, or remove the owner of a circle " +
-    "that you are in",
+    "older than 7 days or by members who are, remove or time out over 32 such members a day, or remove the owner " +
+    "of a circle that you are in",
   InvitePaused: "the invite is paused; try again later, or ask a moderator",
   InviteBusy: "the invite has admitted all that it may for now; try again in a minute",
   NeedsPhrase: "this takes the owner's recovery phrase; restore this device from the phrase, and give it",

@@ -428,3 +428,20 @@ fn a_replacement_that_the_home_has_stored_and_not_confirmed_in_time_is_not_calle
         assert!(is_replaced(stolen.snapshot().await.err()));
     });
 }
+
+#[test]
+#[should_panic(expected = "K1564: the old key works")]
+fn a_home_hears_of_a_join_although_the_authority_restarts_first() {
+    run(async {
+        let world = Federation::new(Policy::Full).await;
+        let laptop = world.laptop().await;
+        world.cut_home_from(&world.first);
+        let stolen = world.joined_by_phone().await;
+        world.each_replica(&world.first, Node::kill);
+        world.world.heal();
+        start(&world.world, "first", 3).await;
+        sleep(HOUR).await;
+        world.cut_home_from(&world.first);
+        assert!(!is_misled(&laptop, &stolen).await, "K1564: the old key works");
+    });
+}

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use guildhall_protocol::limits::{RECENT_S, SENIOR_REMOVALS_MAX};
 use guildhall_protocol::{
-    Addressed, FORMAT_4, PublicKey, Refusal, Role, StreamId, Tag, Time, hash,
+    Addressed, Content, FORMAT_4, PublicKey, Refusal, Role, StreamId, Tag, Time, hash,
 };
 
 use super::Sequencer;
@@ -51,7 +51,13 @@ impl Sequencer<'_> {
             let state = self.group.streams.get(stream).map(|it| it.state());
             state.is_some_and(|it| it.settings.format >= FORMAT_4 && it.roster.get(user).is_some())
         };
-        let Some(user) = entry.removes().filter(is_there) else { return Ok(Vec::new()) };
+        let silenced = match entry.content {
+            Content::Timeout { user, for_s: 1.. } => Some(user),
+            _ => None,
+        };
+        let Some(user) = entry.removes().or(silenced).filter(is_there) else {
+            return Ok(Vec::new());
+        };
         if self.group.tenure.refusals.has_expired(now) {
             Arc::make_mut(&mut self.group.tenure).refusals.forget_before(now);
         }
@@ -62,6 +68,7 @@ impl Sequencer<'_> {
             marks.push(Refused { deadline, entry, refusal: OF_LINK, account });
         };
         if !group.is_newcomer(&user, now.saturating_sub(RECENT_S))
+            && silenced.is_none()
             && *stream == group.id().group.stream()
         {
             mark(account_of_former(&user), RECENT_S);

@@ -122,3 +122,20 @@ fn a_pass_whose_join_is_lost_admits_again() {
         scene.audit().await;
     });
 }
+
+#[test]
+fn a_pass_that_may_have_ended_during_a_stop_neither_admits_nor_shows_a_preview() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let previewed = guildhall_protocol::Rule::Previewed(true);
+        scene.owner.write(scene.stream, previewed.into()).await.unwrap();
+        let link = scene.owner.invite(&[scene.stream], 72 * HOUR, None).await.unwrap();
+        let (ada, now) = (scene.user(), scene.owner.time().await.unwrap());
+        let [short, long] = [600, 36_000].map(|it| link.pass_for(ada.id, now + it).unwrap());
+        crate::stage::boot_with_clocks(&scene.first, 7200).await;
+        assert!(ada.group.client().preview(&short).await.is_err(), "K1860: the preview is shown");
+        assert!(enter(&ada, &short).await.is_err(), "K1860: the pass admits");
+        ada.group.client().preview(&long).await.unwrap();
+        enter(&ada, &long).await.unwrap();
+    });
+}

@@ -55,6 +55,7 @@ fn a_moderator_removes_any_number_of_newcomers_and_only_a_few_seniors_in_a_day()
         }
         let refused = Err(Error::Refused(Refusal::Guarded));
         assert_eq!(ban(&over[0]).await, refused, "K442: the thief bans on");
+        assert_eq!(thief.group.time_out(over[0].id, HOUR).await.map(drop), refused);
         scene.owner.ban(scene.stream, over[1].id).await.unwrap();
         pass_days(&scene, &scene.first, 10).await;
         thief.group.snapshot().await.unwrap();
