@@ -40,14 +40,23 @@ impl View {
             && added.residence.is_some()
             && added.notes.iter().all(|it| held.is_some_and(|held| held.notes.contains(it)));
         (is_head || self.accounts.has(&added.user)).then_some(()).ok_or(Problem::NotRegistered)?;
-        // Another user's vault under the same recovery key refuses it.
-        let held = held.or_else(|| self.vaults.by_recovery(&added.certificate.recovery));
-        let merged = held.map_or(added, Arc::as_ref).merged(added)?;
-        Ok(held.is_none_or(|held| **held != merged).then_some(merged))
+        let held = self.vault_for(added);
+        let merged = held.unwrap_or(added).merged(added)?;
+        Ok((held != Some(&merged)).then_some(merged))
+    }
+
+    /// The user's, or else another's under the same recovery key, which will refuse `added`.
+    pub(crate) fn vault_for(&self, added: &Vault) -> Option<&Vault> {
+        let held = self.vaults.rows().get(&added.user);
+        held.or_else(|| self.vaults.by_recovery(&added.certificate.recovery)).map(Arc::as_ref)
     }
 
     pub(super) fn deposit(&mut self, added: &Vault) -> Outcome {
-        let Ok(merged) = self.after_deposit(added) else { return Outcome::Rejected };
+        let merged = match self.rules().has(Rule::KeyLogs) {
+            true => self.after_deposit(added),
+            false => self.after_deposit_of_format5(added).map(Some),
+        };
+        let Ok(merged) = merged else { return Outcome::Rejected };
         merged.into_iter().for_each(|vault| self.vaults.insert(vault.into()));
         Outcome::Done
     }
@@ -58,7 +67,11 @@ impl View {
     }
 
     pub(super) fn relist(&mut self, new: &Vault, over: Hash) -> Outcome {
-        let Ok(vault) = self.after_relisting(new, over) else { return Outcome::Rejected };
+        let vault = match self.rules().has(Rule::KeyLogs) {
+            true => self.after_relisting(new, over),
+            false => self.after_relisting_of_format5(new, over),
+        };
+        let Ok(vault) = vault else { return Outcome::Rejected };
         self.vaults.insert(vault.into());
         Outcome::Done
     }

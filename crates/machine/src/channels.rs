@@ -39,9 +39,8 @@ impl Group {
     pub(crate) fn check_allowance(&self, write: &Write, now: Time) -> Result<(), Refusal> {
         let Addressed { stream, entry } = &write.addressed;
         let is_public = stream.is_channel() || *stream == self.id().group.stream();
-        let Some(wide) =
-            self.group_wide().filter(|it| is_public && it.state().judges_by_age(entry))
-        else {
+        let wide = self.group_wide().filter(|_| is_public && self.has_channels());
+        let Some(wide) = wide.filter(|it| it.state().judges_by_age(entry)) else {
             return Ok(());
         };
         let is_held = |held: &Arc<Stream>| {
@@ -59,6 +58,6 @@ impl Group {
         let used = |it: &Arc<Stream>| it.state().meters.used(Meter::OldPurges(entry.author), now);
         let used = channels.chain([wide]).map(used).fold(0, u32::saturating_add);
         let fits = used.saturating_add(entry.content.purged_count()) <= PURGE_POSITIONS_MAX;
-        if is_recent || fits || !self.has_channels() { Ok(()) } else { Err(Refusal::Guarded) }
+        if is_recent || fits { Ok(()) } else { Err(Refusal::Guarded) }
     }
 }

@@ -115,6 +115,8 @@ pub(crate) enum Rule {
     OwnersKeepFirstNames,
     /// A circle that passes to an heir by a moderator's kick keeps its history for 30 days.
     HeirsWait,
+    /// A vault lists no groups for its home to tell, and a relisting says which gap is left.
+    KeyLogs,
 }
 
 impl Rule {
@@ -138,6 +140,7 @@ impl Rule {
             ContactsWithCommits | FormersAreKept => 5,
             Disputes => 5,
             HeirsWait | LeavesOutdateJoins | OwnersKeepFirstNames => 6,
+            KeyLogs => 6,
             LinksStopTogether | UsesEndWithStays => 6,
         }
     }

@@ -233,15 +233,18 @@ impl View {
                 self.erase(id, changes);
             }
         }
+        let owes_any = self.rules().has(Rule::OwesAnyRanges);
         let mut sequencer = self.sequencer(id, salt, changes)?;
         for (stream, loss) in slots {
             let format = sequencer.group.streams[&stream].state().settings.format;
             sequencer
                 .author_at_once(stream, loss, None)
                 .expect("every stream is in an earlier tenure");
-            let lists =
-                missing.get(&stream).into_iter().flat_map(|it| it.chunks(MISSING_RANGES_MAX));
-            for ranges in lists.map(Vec::from) {
+            let lists = missing.remove(&stream).map(|all| match owes_any {
+                true => all.chunks(MISSING_RANGES_MAX).map(Vec::from).collect(),
+                false => vec![all],
+            });
+            for ranges in lists.into_iter().flatten() {
                 if let Err(refusal) =
                     sequencer.author_at_once(stream, Content::Missing { ranges }, None)
                 {

@@ -44,10 +44,10 @@ fn later(maker: PublicKey, sent: &Addressed, key: &PublicKey) -> Hash {
 }
 
 impl Group {
-    /// The invite's row and its stream's state, if one of its maker's streams has it.
-    pub(crate) fn find_first(&self, first: First) -> Option<(&State, &Invite)> {
+    /// The invite's row and its stream's state, in each of its maker's streams that has it.
+    pub(crate) fn find_first(&self, first: First) -> impl Iterator<Item = (&State, &Invite)> {
         let circles = self.circles_of(&first.maker).iter().filter_map(|id| self.streams.get(id));
-        self.group_wide().into_iter().chain(circles).find_map(|stream| {
+        self.group_wide().into_iter().chain(circles).filter_map(move |stream| {
             let invite = stream.state().invites.get_by_path(first.tag)?;
             let is_makers = invite.origin.is_some_and(|it| it.maker == first.maker);
             (is_makers && invite.expires == first.expires).then_some((stream.state(), invite))
@@ -70,7 +70,7 @@ impl Group {
             let rows = self.tenure.refusals.rows();
             let (_, account) = rows.get(&(expires, later(maker, sent, key)))?;
             let first = First { maker, tag: *account.0.first_chunk()?, expires };
-            let is_open = match self.find_first(first) {
+            let is_open = match self.find_first(first).next() {
                 Some((state, it)) => {
                     !it.gate.is_paused && it.is_live(time, state.roster.get(&maker))
                 }
@@ -92,7 +92,7 @@ impl Group {
                 let (maker, expires) = (sent.entry.author, terms.expires);
                 let (first, row) =
                     (First { maker, tag: sent.entry.tie()?, expires }, later(maker, sent, &key));
-                let kept = self.find_first(first).map(|_| first.row(row));
+                let kept = self.find_first(first).next().map(|_| first.row(row));
                 Some(FirstChange { ended: Some((expires, row)), kept })
             }
             Content::Revoke { key } => {

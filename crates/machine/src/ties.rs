@@ -134,8 +134,8 @@ impl Group {
         // A first that has been alone has only so many uses left to share.
         let begun = || {
             let (maker, expires) = (*author, terms.expires);
-            let (_, invite) = self.find_first(First { maker, tag: first, expires })?;
-            Some(Link::new(ties[0], invite.uses?, expires))
+            let mut rows = self.find_first(First { maker, tag: first, expires });
+            Some(Link::new(ties[0], rows.find_map(|(_, invite)| invite.uses)?, expires))
         };
         Some(if let Some(link) = self.link_at(terms.expires, ties[0]).or_else(begun) {
             ties.map(|tie| link.row(link.name, tie)).into()

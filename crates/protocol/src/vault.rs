@@ -201,7 +201,7 @@ impl Vault {
             markers: markers.or(self.markers.as_ref()).cloned(),
             user: self.user,
             certificate,
-            notes: union(&self.notes, &added.notes, is_later)?,
+            notes: Self::union(&self.notes, &added.notes, is_later)?,
             gap: self.gap.max(added.gap),
             residence,
             joined: Vec::new(),
@@ -220,15 +220,22 @@ impl Vault {
         let relisted = Self { notes: new.notes.clone(), gap: new.gap, ..self.clone() };
         is_unchanged.then_some(relisted).ok_or(Problem::Overtaken { place: 0 })
     }
-}
 
-/// Each item once, oldest first.
-fn union<T: Ord + Clone>(old: &[T], new: &[T], makes_room: bool) -> Result<Vec<T>, Problem> {
-    let (wanted, mut seen) = (BTreeSet::from_iter(new), BTreeSet::new());
-    let mut room = wanted.len()..if makes_room { VAULT_NOTES_MAX } else { usize::MAX };
-    let stays = |item: &&T| wanted.contains(item) || room.next().is_some();
-    let all = old.iter().chain(new).filter(|item| seen.insert(*item)).filter(stays);
-    Some(Vec::from_iter(all.cloned())).filter(|it| it.len() <= VAULT_NOTES_MAX).ok_or(Problem::Full)
+    /// Each item of two lists once, oldest first.
+    #[doc(hidden)]
+    pub fn union<T: Ord + Clone>(
+        old: &[T],
+        new: &[T],
+        makes_room: bool,
+    ) -> Result<Vec<T>, Problem> {
+        let (wanted, mut seen) = (BTreeSet::from_iter(new), BTreeSet::new());
+        let mut room = wanted.len()..if makes_room { VAULT_NOTES_MAX } else { usize::MAX };
+        let stays = |item: &&T| wanted.contains(item) || room.next().is_some();
+        let all = old.iter().chain(new).filter(|item| seen.insert(*item)).filter(stays);
+        Some(Vec::from_iter(all.cloned()))
+            .filter(|it| it.len() <= VAULT_NOTES_MAX)
+            .ok_or(Problem::Full)
+    }
 }
 
 /// A user's request that `home` add to their vault. The key in its certificate signs.

@@ -6,3 +6,6 @@ pub mod format2;
 pub mod format3;
 mod late_joins;
 mod standbys;
+#[cfg(test)]
+mod tests;
+mod vaults;

@@ -1,0 +1,1 @@
+# Replaying what 0.6.0 logged
