@@ -110,7 +110,9 @@ export function ownerHabits(owner: User, members: readonly string[], world: Worl
   };
   const purge = () => {
     const stream = dice.pick([world.group, ...world.circles]);
-    const end = 1 + dice.below((owner.heads.get(stream) ?? 0) + 1);
+    // Most positions of a stream that has jumped were skipped.
+    const head = owner.heads.get(stream) ?? 0;
+    const end = 1 + head - dice.below(Math.min(head + 1, dice.pick([100, 1000])));
     return owner.write(stream, { kind: "Purge", ranges: [{ start: BigInt(Math.max(0, end - 4)), end: BigInt(end) }] });
   };
   return [

@@ -1,6 +1,6 @@
 // Positions jump after an unclean stop. The model counts commits, so it is given each position's index.
 
-import { type Fact, only } from "./record.js";
+import { type Deed, type Fact, only } from "./record.js";
 
 export type Jump = [index: number, position: number];
 
@@ -34,7 +34,9 @@ export function byIndex(facts: readonly Fact[]): Fact[] {
     if (typeof value !== "object" || value === null) return value;
     const { stream, values } = value as { stream?: string; values?: { stream: string } };
     const own = ofStreams.get(stream ?? values?.stream ?? "") ?? jumps;
-    return Object.fromEntries(Object.entries(value).map(([key, it]) => [key, convert(it, own, key)]));
+    const converted = Object.fromEntries(Object.entries(value).map(([key, it]) => [key, convert(it, own, key)]));
+    const skips = ([start, end]: [number, number]) => indexOf(own, end) - indexOf(own, start) !== end - start;
+    return (value as Deed).ranges?.some(skips) ? { ...converted, isAcrossJump: true } : converted;
   };
   const ofLarge = only(facts, "moves").at(-1)?.jumps ?? [];
   return facts.map((fact): Fact => {

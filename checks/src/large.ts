@@ -54,7 +54,9 @@ export class LargeGroup {
       entries.push(founder.sign({ kind: "Leave" }, founder.id, leaver));
     if (this.positions.length > 0 && dice.below(8) === 0) {
       const some = this.positions.slice(dice.below(this.positions.length)).slice(0, 1 + dice.below(100));
-      const [start, end] = [Math.min(...some), Math.max(...some) + 1];
+      const start = Math.min(...some);
+      // A range may not cross a jump.
+      const end = Math.max(...some.filter((it) => it < start + 1000)) + 1;
       entries.push(founder.sign({ kind: "Purge", ranges: [{ start: BigInt(start), end: BigInt(end) }] }));
     }
     await this.commit(entries);

@@ -74,6 +74,7 @@ function refusalAtAnyTurn(
   if (!roster.has(author)) return "NoAccess";
   if (PROFILES.includes(kind)) return inCircle ? "Misplaced" : null;
   if (rank(author) < (LEAST_RANK[kind] ?? 1)) return "NotAllowed";
+  if (kind === "Purge" && deed.isAcrossJump) return "NoSuchTarget";
   if (kind === "Offer") return roster.has(user) ? "AlreadyMember" : bans.has(user) ? "Banned" : null;
   if (kind === "Unban") return bans.has(user) ? null : "NoSuchTarget";
   if ((kind === "Kick" || kind === "SetRole") && !roster.has(user)) return "NoSuchTarget";

@@ -86,14 +86,14 @@ export function rowOf({ role, joined, floor }: Member): Row {
   return { role, joined: Number(joined), floor: Number(floor) };
 }
 
-export function valuesOf({ state: { head, members, settings }, member, seal }: StreamView): StreamValues {
+export function valuesOf({ state: { head, members, settings }, member, seal, numbering }: StreamView): StreamValues {
   return {
     ...head,
     ...rowOf(member),
-    position: Number(head.position),
+    position: Number(numbering.position(head.position)),
     members: Number(members),
     topic: settings.topic,
-    fullSince: settings.full_since === null ? null : Number(settings.full_since),
+    fullSince: settings.full_since === null ? null : Number(numbering.position(settings.full_since)),
     seal: seal && { position: Number(seal.position), id: seal.id },
   };
 }

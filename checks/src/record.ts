@@ -29,6 +29,8 @@ export interface Deed {
   keyNumber?: number;
   retentionS?: number | null;
   ranges?: [start: number, end: number][];
+  /** Whether one of them has a position that a jump skipped. */
+  isAcrossJump?: boolean;
 }
 
 export interface Place {

@@ -348,7 +348,7 @@ const secret = {
     for (const stream of streams.values()) {
       const { history, isCircle } = stream;
       for (const { entry, position } of isCircle ? [] : history.slots) {
-        if (!entry || ["Seal", "HandoffAborted"].includes(entry.deed.kind)) continue;
+        if (!entry || ["Seal", "HandoffAborted", "Jump"].includes(entry.deed.kind)) continue;
         const sent = firstSent.get(entryName(entry));
         const isNamed = ({ group, server }: Fact<"standby">) =>
           entry.deed.kind === "Standby" && group === history.group && server === entry.deed.server;

@@ -182,7 +182,7 @@ export class User {
           kind: "skim",
           mode,
           ...state.head,
-          position: Number(state.head.position),
+          position: Number(state.numbering.position(state.head.position)),
           end: now(),
           positions,
         });
