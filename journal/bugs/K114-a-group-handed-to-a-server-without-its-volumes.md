@@ -26,5 +26,6 @@ It was argued that a mistaken `server begin` cannot be caught, since empty disks
 A server with one witness was begun on empty directories, and `status` passed. A group with the same witness was handed to it. The server then logged "a witness shows that this server's disks have gone back", so it knew.
 That hold ended the copy, and the owner was told that it "did not verify", with a hint at `--accept-loss`. Her repeat was accepted, and got receipts.
 
-**Open,** with an expected failure in `known/mistaken_words.rs`. The fix: a tick from before the server's own beginning fails `status`, and refuses handoffs and foundings for that reason, until the operator gives the word again.
-Homes that call could be asked for their ticks. It needs stored state, and was not built. With no live witness the argument holds.
+**Fixed for that case.** A server that has served no group, and is shown a tick from before its own first, stores that. It then fails `status`, and refuses foundings and handoffs until `server confirm new` is repeated. The test is `saved/emptied.rs`.
+
+**Left.** It meets a witness only through a group that is offered to it. A group that is founded there first is held once a witness shows the ticks, but the server goes on taking others. With no live witness the argument holds.

@@ -20,6 +20,7 @@ impl Authority {
     /// Founds a group, or finds the one that `charter` has founded.
     pub async fn found(&self, charter: Signed<Charter>) -> Answer<Frame> {
         if !self.replica.config.can_govern()
+            || self.replica.shards[0].view().is_emptied()
             || !self.replica.policy().groups.admits(&charter.value.owner)
         {
             return Err(Problem::NotAllowed.into());

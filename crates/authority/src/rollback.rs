@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use guildhall_flow::Unavailable;
-use guildhall_machine::Command;
+use guildhall_machine::{Command, Phase, View};
 use guildhall_protocol::{Signed, Tick};
 use guildhall_replica::{Replica, hold_all};
 use tokio::time::timeout;
@@ -56,5 +56,11 @@ pub async fn hold_if_lost(replica: &Replica, mut ticks: Vec<Signed<Tick>>) -> Op
     else {
         return Some(());
     };
+    // Nothing here is older than the lost ticks, and no group was ever served.
+    let has_own =
+        |view: &View| view.groups.values().any(|it| !matches!(it.tenure.phase, Phase::Incoming(_)));
+    if since == 0 && !replica.shards.iter().any(|shard| has_own(&shard.view())) {
+        first.propose(&Command::Emptied(true)).await.ok()?;
+    }
     hold_all(replica, since, shown).await
 }

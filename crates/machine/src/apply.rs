@@ -41,6 +41,7 @@ impl View {
             Command::Homes { tenure, step } => self.home_step(tenure, step, changes),
             Command::Found { known, key } => self.found(known, key),
             Command::Sleep(step) => Some(self.sleep_step(step)),
+            Command::Emptied(is_emptied) => Some(self.set_emptied(is_emptied)),
             Command::Restarted { after, salt } => self.restarted(after, salt),
             Command::Tick => Some(Outcome::Done),
             Command::MarkHold => {

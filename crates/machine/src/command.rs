@@ -235,6 +235,8 @@ pub enum Command {
         after: Option<Salt>,
         salt: Salt,
     },
+    /// Sets what [`View::is_emptied`](crate::View::is_emptied) says.
+    Emptied(bool),
 }
 
 impl Command {

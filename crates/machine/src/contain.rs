@@ -100,6 +100,7 @@ impl Command {
             | Ticked { .. }
             | MarkHold
             | Restarted { .. }
+            | Emptied(_)
             | ListWitnesses { .. }
             | Beat(_)
             | Leases { .. }

@@ -32,6 +32,7 @@ mod digest;
 mod directory;
 mod dormant;
 mod due;
+mod emptied;
 mod fate;
 mod fields;
 mod finality;

@@ -57,7 +57,7 @@ impl Ticks {
     }
 
     /// Of a log with no runs. Otherwise it has never ticked, or has gone back to before it did.
-    fn was_held(&self) -> bool {
+    pub fn was_held(&self) -> bool {
         self.settled > 0
     }
 

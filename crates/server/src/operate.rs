@@ -72,6 +72,18 @@ impl Server {
         self.replica.shards.iter().for_each(|shard| shard.log.settle(doubt));
     }
 
+    /// See [`Status::is_emptied`](crate::Status::is_emptied).
+    pub fn is_emptied(&self) -> bool {
+        self.replica.shards[0].view().is_emptied()
+    }
+
+    /// Takes the operator's word that the disks of its earlier life are gone for good.
+    pub async fn confirm_emptied(&self) -> Result<(), Problem> {
+        let done =
+            self.replica.shards[0].propose(&guildhall_machine::Command::Emptied(false)).await;
+        done.map(drop).or(Err(Problem::Unavailable))
+    }
+
     /// Whether a log keeps shut for that.
     pub fn awaits(&self, doubt: Doubt) -> bool {
         self.replica.shards.iter().any(|shard| shard.log.status().phase.doubt() == Some(doubt))

@@ -62,6 +62,9 @@ pub struct Status {
     /// The witness that has not recorded this start. Until it has, no group is served and no lease renewed.
     #[serde(default)]
     pub awaited_witness: Option<guildhall_protocol::PublicKey>,
+    /// It began on empty disks, but a witness knows of an earlier life. It takes no group.
+    #[serde(default)]
+    pub is_emptied: bool,
     /// Groups whose owner has ordered a rescue or a reopening here that has not been carried out.
     #[serde(default)]
     pub kept_orders: Vec<GroupId>,
@@ -306,6 +309,7 @@ impl Server {
             ]
             .concat(),
             awaited_witness: self.authority.awaited_witness().map(|it| it.server),
+            is_emptied: self.is_emptied(),
             kept_orders: (groups().map(|group| group.id().group))
                 .filter(|group| self.replica.filed(*group).is_some_and(|it| it.order.is_some()))
                 .collect(),

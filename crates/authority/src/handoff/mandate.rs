@@ -29,6 +29,16 @@ pub(super) fn check_admission(replica: &Replica, chain: &Chain) -> Answer<()> {
     }
 }
 
+/// The same for a group that is to be served here. A standby's copy is never the only one.
+pub(super) fn check_handoff(replica: &Replica, chain: &Chain) -> Answer<()> {
+    if replica.shards[0].view().is_emptied()
+        && chain.current().server != replica.config.key.public()
+    {
+        return Err(Problem::NotAllowed.into());
+    }
+    check_admission(replica, chain)
+}
+
 /// Ends an offer unless the owner's mandate is here, or soon comes.
 pub(super) async fn await_mandate(shard: &Shard, order: &Order, attempt: u64) -> Answer<()> {
     const CAUSE: &str = "the owner has not announced it here: their program must be of release \
@@ -71,7 +81,7 @@ impl Authority {
             }
             return Ok(Frame::Done);
         };
-        check_admission(replica, &claimed)?;
+        check_handoff(replica, &claimed)?;
         let bytes = COMMAND_BYTES + 2 * terms.all_heads().count() * size_of::<Head>();
         let _booking = replica.space.book(Floor::Copies, bytes).await?;
         let now = shard.log.now();

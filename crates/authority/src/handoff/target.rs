@@ -21,7 +21,7 @@ use super::fate::heed_homes;
 use super::import::{
     Import, admit_owed, book_memory, extent_of, incoming, lack_of_memory, receiving,
 };
-use super::mandate::{await_mandate, check_admission, find_passed_heads};
+use super::mandate::{await_mandate, check_handoff, find_passed_heads};
 use super::{relayed, remainder};
 use crate::rollback::WITNESS_WAIT;
 use crate::{Authority, LocalTenure};
@@ -100,7 +100,7 @@ pub async fn offer(
     {
         return Err(bad_request("the offer is not the authority's, on its owner's order"));
     }
-    check_admission(&authority.replica, &claimed)?;
+    check_handoff(&authority.replica, &claimed)?;
     check_time(&authority.tenure(id), caller)?;
     let _booking =
         authority.replica.space.book(Floor::Copies, records.len() * COMMAND_BYTES).await?;

@@ -184,6 +184,9 @@ fn describe(status: &Status) -> Vec<String> {
     lines.extend(status.awaited_witness.map(|witness| {
         format!("  THE START WAITS for the witness {witness:.12}: until then it serves no group, and renews no lease")
     }));
+    lines.extend(status.is_emptied.then(|| {
+        "  IT BEGAN ON EMPTY DISKS, but a witness knows that it has run before: it takes no group".into()
+    }));
     lines.extend(status.stranded_groups.iter().map(|group| {
         format!("  GROUP {group} IS STRANDED: it was released to a server that has not begun, or no longer answers")
     }));

@@ -75,6 +75,11 @@ pub fn of_server<E>(answers: &[Result<Status, E>]) -> Outcome {
             "mend the link; if those servers are gone, no disk went back and no group was rescued: guildhall server confirm silence (formerly confirm-silence)",
         ),
         (
+            any(|it| it.is_emptied),
+            "the server began on empty disks, but has run before, so it takes no group",
+            "mount its volumes and restart each replica; if they are gone for good: guildhall server confirm new",
+        ),
+        (
             any(|it| !it.stranded_groups.is_empty()),
             "groups were released over a minute ago to a server that has not begun, or no longer answers",
             "ask each owner to repeat the handoff; if that server is lost, see \"A handoff that lost a server\" in the manual",

@@ -228,7 +228,10 @@ async fn settle(
 ) -> Result<(), (StatusCode, String)> {
     let server = opening.opened()?;
     check_fresh(confirmation.check(server, Matter::Disks(doubt).digest(confirmation.time))?)?;
-    if !server.awaits(doubt) {
+    if doubt == Doubt::New && server.is_emptied() {
+        let unserved = |_| (StatusCode::SERVICE_UNAVAILABLE, "it is not serving\n".into());
+        server.confirm_emptied().await.map_err(unserved)?;
+    } else if !server.awaits(doubt) {
         return Err((StatusCode::CONFLICT, "it is not waiting for that\n".into()));
     }
     server.settle(doubt);

@@ -15,28 +15,6 @@ async fn with_witness() -> (Scene, Site) {
 }
 
 #[test]
-#[should_panic(expected = "K114: it has taken a group")]
-fn a_server_that_was_begun_over_its_volumes_takes_no_group_once_a_witness_has_shown_that() {
-    run(async {
-        let (scene, home) = with_witness().await;
-        let (site, source) = (&scene.first, scene.site("source").await);
-        let other =
-            scene.owner.client().found(&source.hint(), "Other", Policy::Full).await.unwrap();
-        let link = other.invite(&[other.id().stream()], HOUR, None).await.unwrap();
-        scene.resident(&home).await.group.client().join(&link, &<_>::default()).await.unwrap();
-        site.crash_all();
-        site.each(|node| node.disk().wipe());
-        site.start_all().await;
-        for _ in 0..2 {
-            let _ = other.hand_off(&site.hint()).await;
-            sleep(seconds(60)).await;
-        }
-        let receipt = other.send_text(other.id().stream(), "saved").await.unwrap();
-        assert!(receipt.header().tenure == 0, "K114: it has taken a group");
-    });
-}
-
-#[test]
 #[should_panic(expected = "K206: the trial has stopped the real server")]
 fn a_trial_restore_with_a_network_leaves_a_working_server_alone() {
     run(async {
