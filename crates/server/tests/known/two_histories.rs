@@ -42,3 +42,26 @@ fn a_server_that_is_cut_off_confirms_nothing_once_the_owner_has_gone_back_to_an_
         assert!(!(has_gone_back && is_confirmed), "K1820: both servers give receipts");
     });
 }
+
+#[test]
+#[should_panic(expected = "K1800: one position has two receipts")]
+fn two_disks_that_go_back_while_the_third_replica_is_cut_off_use_no_position_twice() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (site, writer) = (&scene.first, scene.member().await);
+        for replica in 0..2 {
+            scene.world.cut(site.node(replica).address(), site.node(2).address());
+        }
+        sleep(seconds(5)).await;
+        let (disks, position) = (site.back_up(), scene.say("saved").await);
+        for (replica, disk) in disks.iter().enumerate().take(2) {
+            site.crash(replica);
+            site.node(replica).disk().restore(disk);
+        }
+        scene.world.heal();
+        site.start_all().await;
+        let sent = writer.group.send_text(scene.stream, "another").await;
+        let has_forked = sent.is_ok_and(|it| it.position() == position);
+        assert!(!has_forked, "K1800: one position has two receipts");
+    });
+}

@@ -45,11 +45,12 @@ fn groups_that_had_most_of_the_memory_go_on_and_no_restart_gives_them_more() {
             site.start_all().await;
         }
 
-        let mut rounds = [0; 6];
+        let (mut rounds, mut held) = ([0; 6], Vec::new());
         for (round, made) in rounds.iter_mut().enumerate() {
             while is_taken(1).await {
                 *made += 1;
             }
+            held.push(site.status(0).group_memory_bytes);
             site.crash(round % 3);
             site.node(round % 3).disk().wipe();
             site.start_all().await;
@@ -58,7 +59,8 @@ fn groups_that_had_most_of_the_memory_go_on_and_no_restart_gives_them_more() {
             site.start_all().await;
         }
         assert!((MIB / 4..MIB).contains(&(rounds[0] * (8 << 10))), "{rounds:?}");
-        // Room comes once more, when the retries of the first 600 lapse.
+        // Room comes only as the group holds less, as when the retries of the first 600 lapse.
+        assert!(held.iter().all(|it| *it < held[0] + MIB / 16), "{held:?}");
         assert!(rounds[1..].iter().sum::<u64>() < 80 && rounds[5] == 0, "{rounds:?}");
         while is_taken(1).await {}
         let full = site.status(0).full_groups;

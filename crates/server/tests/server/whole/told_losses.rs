@@ -59,6 +59,7 @@ fn a_session_that_is_behind_tells_what_another_process_of_its_store_was_given() 
             lost(&mut session).await;
             scene.losing(async {}).await;
             assert_eq!(lost(&mut session).await.len(), 1);
+            let slot = history(&scene.owner, scene.stream).await.last().unwrap().position();
             let mut crashing = resume(&other).await;
             lost(&mut crashing).await;
             other.persist().unwrap();
@@ -74,9 +75,8 @@ fn a_session_that_is_behind_tells_what_another_process_of_its_store_was_given() 
                 taken
             };
             let taken = scene.losing(unsaved).await;
-            // The range begins after the first loss's slot, and so before the jump that `taken` follows.
-            let starts = lost(&mut session).await;
-            assert!(matches!(starts[..], [it] if it <= taken && it >> 40 == taken >> 40));
+            // The jump that `taken` follows is lost too.
+            assert!(lost(&mut session).await == [slot + 1] && taken > slot);
         });
     }
 }
