@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use guildhall_host::{Call, Handler, Incoming, InlineThreads, Lane, Response, Route};
-use guildhall_net::{Identity, Limits, ServeOptions, listen, serve};
+use guildhall_host::{Call, Handler, Incoming, InlineThreads, Lane, Net, Response, Route};
+use guildhall_net::{HttpNet, Identity, Limits, ServeOptions, listen, serve};
 use tokio::runtime::Builder;
 use tokio::sync::Barrier;
 use tokio::time::sleep;
@@ -59,6 +59,8 @@ fn bytes_kept_after(calls: usize, share: u64) -> u64 {
             kept += allocation_counter::measure(run).bytes_current;
         }
     }
+    let is_closed = |net: &HttpNet| net.stage(&call.address, lane).is_none();
+    server.block_on(until(|| idle.iter().all(|net| is_closed(net) == (calls > 1))));
     // It also frees what the lobby made for them.
     kept.max(0) as u64 / CONNECTIONS as u64
 }

@@ -224,10 +224,12 @@ async fn greedy_peers_leave_half_of_the_calls_to_modest_ones() {
 
 #[tokio::test]
 async fn a_user_whose_connection_is_full_of_tails_opens_another() {
-    let (server, net) = (Server::start(Limits::default()), user());
+    let (server, tap) = (Server::start(Limits::default()), Tap::default());
+    let net = tap.net(NetOptions::user());
     let tails = (0..Limits::default().anonymous_calls_max).map(|_| hold(&net, &server));
     let _tails = futures::future::join_all(tails).await;
     assert!(soon(fetch(&net, server.call("a write"))).await.is_ok());
+    assert_eq!(tap.dialled(), 2);
 }
 
 #[tokio::test]
