@@ -91,10 +91,14 @@ One run each, on a busy machine.
 
 **What remains.** Past the limit someone must go, so honest readers with most left to read are still closed, and ask again. Only Linux tells the pace.
 
+## Idle connections
+
+HTTP/2 keeps its tables at their largest. A user's idle connection kept 44 kB after one call, and 299 kB after 256 at once, where the limit on connections reckons 64 KiB.
+One that has had over 16 calls at once is now closed gracefully when it has none. That costs such a user a handshake. The expected failure in `crates/net/tests/loopback/idle_memory.rs` now passes.
+
 ## Still open
 
-HTTP/2's tables and the 70 MiB of a decoded frame are as they were, for lack of time. To free the tables a server would have to close each idle connection that once had many calls.
-The second has no test, since it is the size of an honest listing's proof.
+Neither has a test.
 
-**Expected failure** for the tables: `crates/net/tests/loopback/idle_memory.rs`, which counts the allocations of a listener's one thread.
-A user's idle connection keeps 44 kB after one call, and 299 kB after 256 at once. The limit on connections reckons 64 KiB for each.
+- Another server's connection keeps its tables, and so does a user's that holds one call open. To close a home's would cost its next burst a handshake. To charge them would have honest homes closed first.
+- A frame may decode to 70 MiB, which is the size of an honest listing's proof.

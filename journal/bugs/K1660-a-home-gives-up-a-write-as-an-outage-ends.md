@@ -1,8 +1,7 @@
 # A home gives up a write as an outage ends
 
-**Open.** It has no expected failure, and it now and then fails "a tail stays open through an outage" in
-`clients/typescript/test/homes.test.ts`. That test is right, and unchanged: the specification says that a home holds a request
-through an outage.
+**Two causes are mended, and it may have another.** It now and then failed "a tail stays open through an outage" in `clients/typescript/test/homes.test.ts`. That test is right, and unchanged.
+It failed once more at a load of 160, within minutes of the fix, in a build that may not have had it. The table below was not taken again.
 
 **What happens.** All three replicas of the authority are paused with a write under way, and resume at different moments. Within
 50 ms of saying `Idle`, the home answers the write with `Unavailable`. The client sends it again, and gets its receipt.
@@ -18,9 +17,11 @@ through an outage.
 
 So it is older than overload control and vote-outs. The failure in CI left no frames, so it is matched only by its symptom.
 
-**Likely cause, from reading.** `dispatch` in `crates/trunk/src/home_end/requests.rs` fails a request that has been sent `SENDS_MAX`
-times, or that every replica that is not lost has refused. Sends to paused replicas count, and so do refusals by replicas that have
-no leader yet. Which of the two strikes was not traced.
+**Causes.** `dispatch` in `crates/trunk/src/home_end/requests.rs` failed a request in two ways. Each has a test in `home_end/tests.rs` that was seen to fail.
 
-**To mend.** Count sends anew when a trunk opens after an outage, but keep their numbers for `may_be_done`. Hold a refused request
-while a replica is still lost. Begin with a test of each in `home_end/tests.rs`.
+| It failed a request that | Now |
+|---|---|
+| Had been sent three times, also to replicas that were paused | Sends count anew when an outage ends. |
+| One replica had refused, while the others were silent | It is held until a ping is answered, and then uses its other sends. |
+
+Three refusals in a row by replicas that have just answered a ping still fail it.

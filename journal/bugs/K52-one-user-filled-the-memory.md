@@ -64,6 +64,7 @@ A source took frames of 48 MiB on every call to a handoff's target or a standby:
 
 **Test.** `a_source_reads_no_long_answer_to_a_ping_or_a_piece_of_its_copy`, in `bounded/greed.rs`. Before, the source went on reading 95 answers that announced 41 MiB each.
 
-**Still open,** and untried: an offer's answer may be 48 MiB, once for each handoff under way, and the list above. A chain that finds no room costs a lookup after a restart, and no answer is wrong.
+An offer's answer could still be 48 MiB: a source that was told of 32 MiB of memory read 40 of one. It now has 512 KiB and 1/128 of the memory, which lists more streams than that memory holds.
+The expected failure now passes, in `crates/server/tests/server/bounded/mock_servers.rs`.
 
-**Expected failure** for the offer: `a_source_reads_no_more_of_the_answer_to_an_offer…`, in `crates/server/tests/known/mock_servers.rs`. A source that is told of 32 MiB of memory reads 40 MiB of one answer, for a group with one stream. The list has none.
+**Still open,** and with no test: the list above. A chain that finds no room costs a lookup after a restart, and no answer is wrong.

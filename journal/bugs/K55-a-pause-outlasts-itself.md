@@ -1,5 +1,7 @@
 # K55: Direct joins do not recover from a pause
 
+[The latest figures](../decisions/a-line-for-each-crowd.md#figures) are newer than this record.
+
 **The pause is fixed, and overload is narrowed**: see [the line before the handshake](../decisions/a-line-before-the-handshake.md). The expected failure now passes, in `server/overload.rs`. Far past capacity goodput still falls,
 which no test can show, since simulated work takes no time. `scripts/overload` does: [the latest figures](../decisions/group-commit.md#past-capacity).
 

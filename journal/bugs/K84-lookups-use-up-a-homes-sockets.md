@@ -38,9 +38,11 @@ with 64 sockets, one user's made-up groups made the home answer another's lookup
 | A request holds a place until its trunk is open, as an inquiry does | A trunk outlives its request, and a mock that answers keeps it for good |
 | Charge each trunk to the user who opened it | Trunks are shared, so the first user of a popular authority would pay for all |
 | When sockets run short, close the trunks that serve fewest accounts | It seems right. A trunk does not yet know its accounts, and there was no time. |
-| **Charge a trunk to its opener until another user's request crosses it** | Built, in `home/src/sole_trunks.rs`. One user's may call a quarter of the replica's addresses. |
+| Charge a trunk to its opener until another user's request crosses it | Built first. Four accounts took every socket, and two could have freed each other of any charge. |
+| **Charge it for good, and have each user leave three times as many addresses free as theirs have** | Built, in `home/src/trunk_shares.rs`. A sixth is kept for lookups. |
 
-**Fixed for one user's requests.** Past that they get `NotAllowed` and go direct, which on a home with few open files can be an honest user of many servers that nobody else there uses.
-Four accounts together can still take the sockets, as can a mock that hands each open tail's group on to another. The second has no test.
+Past that a user gets `NotAllowed` and goes direct, which on a home with few open files can be an honest user of many servers that nobody else there uses.
+The expected failure `four_users_trunks_leave_their_home_a_socket` now passes, in `bounded/mock_servers.rs`.
 
-**Expected failure.** `four_users_trunks_leave_their_home_a_socket`, in `crates/server/tests/known/mock_servers.rs`. On simulated time it counts the mocks that a home with 64 sockets is calling at once: 16 for one user, and 64 for four.
+**Still open,** with no test. By calculation a dozen accounts fill the trunks' part of 64 sockets, and thirty that of 8,192. Open trunks and lookups go on, but users of any further authority go direct.
+A mock that hands each open tail's group on to another is charged to nobody.

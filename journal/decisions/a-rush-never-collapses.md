@@ -1,5 +1,7 @@
 # A rush never collapses
 
+Its line before the handshake has since been [replaced](a-line-for-each-crowd.md), and that entry has the later figures, and what is left.
+
 **Problem.** Past capacity, and even below it on a slow authority, goodput fell towards nothing. One group's rush starved the others, and a home with a full link took 14.5 s for a join.
 
 ## Traced first
@@ -58,10 +60,15 @@ So bare sockets gain much on a quiet core, and on a starved one seem to cost dia
 - **That places could follow latency.** Beside 30 spinning processes, a limit of 1.5 times the least latency served 13 joins a second, and one of 8 times 20. With no limit it was 600. Only batches make such a machine work, so the limit is off where opens are slow anyway.
 - **That lateness at the lowest rate must be the readers' own.** A link that is truly full gets there too, and was then never cut again.
 
-## Left
+## Jittery readers
 
-- A process whose readers nearly all have jitter of over 8 ms and half their round trip would take its link for full. No phones were tried. A link that drops packets with next to no queue is not found.
-- Pages still have their own window, and full tails their fixed budget. The hedges among replicas are as they were, but for callers who were in line.
-- Other groups' direct users, and an owner with no home, wait in the same line as a direct rush.
-- At ten times capacity, accepting callers takes over half of the processors.
-- A dead home's tails still all come within 2 s. Only the line protects the authority.
+Eight late writes in a row are common among phones. In the model of `flow/src/link_rate.rs`, 20 MB/s were offered to a link of 100. No real phones were tried.
+
+| Writes that are late by themselves | 30% | 50% | 80% | 95% | All |
+|---|---|---|---|---|---|
+| A run of eight, MB/s | 20 | 16.4 | 0.26 | 0.26 | 0.26 |
+| **A run that chance makes once in a million** | 20 | 20 | 20 | 20 | 20 |
+
+The chance is taken from writes that follow a prompt one, which a queue hardly changes. A narrow link is still found at 50%.
+To assume at first that all are late failed: a process that was swamped from its first moment then never cut. So it assumes none, and gives that up after a hundred cuts that bring no prompt write.
+A link that drops packets with next to no queue is still not found.
