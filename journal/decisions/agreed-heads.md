@@ -18,7 +18,7 @@ It cost a round trip, and hung 8 runs of 29, since a refill reads the published 
 | A digest of all state after each entry | A clone of the view for each entry |
 
 **Cost.** No round trip, but at a follower half of one: both followers apply an entry at about the same moment, and the other's word must then cross. At the leader that word comes with the acknowledgement.
-On simulated time, with 20 ms for every message, a write takes 80 ms at the leader and 100 ms at a follower. One round trip in the log gives 80. Processor time, and a join under load, were not measured.
+On simulated time, with 20 ms for every message, a write takes 80 ms at the leader and 100 ms at a follower. Without the wait it takes 80 at each. Processor time, and a join under load, were not measured.
 Each publication with a commit sends a small frame to each fellow. With one replica down, answers wait for the slower of the other two to apply, where they waited only for its disk.
 
 **What it does not cover.** A wrong refusal changes no head. A fault between the comparison and the signature is not seen. A handoff's copy is not held back, and is checked by its target and the owner's mandate. A log with one voter has nobody to ask.

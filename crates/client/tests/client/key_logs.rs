@@ -419,8 +419,8 @@ fn a_replacement_that_the_home_has_stored_and_not_confirmed_in_time_is_not_calle
         let (laptop, stolen) = (world.laptop().await, world.joined_by_phone().await);
         sleep(Duration::from_secs(1)).await;
         world.each_replica(&world.first, Node::pause);
-        let outage_limit = Duration::from_secs(2);
-        let hasty = laptop.with_options(Options { outage_limit, ..laptop.options().clone() });
+        let time_limit = Duration::from_secs(2);
+        let hasty = laptop.with_options(Options { time_limit, ..laptop.options().clone() });
         let next = hasty.replacement(&[]).await.expect("K1941: the key was stored");
         assert_eq!(next.client.keyring().keys().number, 1);
         world.each_replica(&world.first, Node::resume);
