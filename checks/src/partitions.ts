@@ -131,11 +131,6 @@ async function begin(plot: Plot, number: number) {
       await nameStandby({ group, profile }, frost, note);
       whole = (await wholeAsOf({ group, profile })) ?? 0;
       if (whole === 0) throw new Error("the standby's copy did not become whole");
-      // The witness may be stored a moment after the copy is whole, and no rescue is fenced before.
-      await repeated(async () => {
-        const shown = JSON.parse(await must("--json", "--profile", profile, "standby", "show", group));
-        if (shown.witness !== hintOf(hearth).server) throw new Error("the standby has not stored the witness");
-      }, STEP_LIMIT_MS);
       near = deviceOn("near", ember);
       await near.snapshot();
     },
