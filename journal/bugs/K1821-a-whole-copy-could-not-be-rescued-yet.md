@@ -8,4 +8,4 @@
 
 **What stays.** Nothing is waited for if the third server has not answered the authority yet. `standby show` then says that there is no witness.
 
-**Test.** `a_standby_can_rescue_as_soon_as_it_says_that_its_copy_is_whole`. It was the scripts that were seen to fail.
+**Test.** `a_standby_can_rescue_as_soon_as_it_says_that_its_copy_is_whole`, which fails without the fix.

@@ -111,6 +111,10 @@ impl Run {
         }
         let backup = standby.node(replica).disk().image();
         let third = self.others().into_iter().find(|it| !Arc::ptr_eq(it, standby));
+        if let Some(third) = third.as_ref().filter(|_| end == End::RescueAndARestoredWitness) {
+            self.authority().name_witness(Some(third));
+            sleep(seconds(10)).await;
+        }
         let first_witness = self.witness().await;
         if end == End::RescueSignedAhead {
             self.insist(|owner| async move { owner.sign_rescue_ahead().await }).await;

@@ -33,6 +33,7 @@ fn a_group_goes_from_standby_to_standby_with_no_position_used_twice() {
         "dishonest",
         "a former owner orders a rescue",
         "a rescue risks a fork",
+        "the witness is restored",
         "the old server is asked after a rescue",
     ]) {
         assert!(coverage.contains_key(&format!("standby: {name}")), "{name}");
