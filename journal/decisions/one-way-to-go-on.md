@@ -37,3 +37,5 @@ A lasting order gives a dishonest standby one order to fork by for the whole app
 ## Measured
 
 One run each, with an unoptimized build on a busy machine. One command rescued 1,000 of 1,000 groups in 13 s, of which 12 are the lease. Against real servers of 0.6.0, four orders of upgrades gave no receipt beside a rescue, and the first of them did before.
+
+With the lookout and the stage `Leaving`, four of the six long searches of leases held, in up to 8.1 million states. The fifth was stopped after about 15 minutes and 12 GB, so the two with a change of witness and a late message have not run to their end. The short ones, which CI runs, hold.

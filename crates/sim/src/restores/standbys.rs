@@ -25,6 +25,8 @@ enum End {
     Handoff,
     /// The authority is killed, and comes back after the rescue.
     Rescue,
+    /// The witness is killed too, so the owner must take the risk.
+    RescueWithADeadWitness,
     RescueWhileTheOldAuthorityRuns,
     /// The same, and the witness is then restored from before its word, where the old authority reaches it.
     RescueAndARestoredWitness,
@@ -87,6 +89,7 @@ impl Run {
             Handoff,
             Rescue,
             RescueWhileTheOldAuthorityRuns,
+            RescueWithADeadWitness,
             RescueAndARestoredWitness,
             RescueSignedAhead,
             RescueInAHandoff,
@@ -127,7 +130,7 @@ impl Run {
         let old = self.authority();
         // A target that has inherited itself as the witness may still be one of two.
         let is_old = |it: &Arc<Operator>| Arc::ptr_eq(it, &old);
-        let witness = self
+        let mut witness = self
             .witness()
             .await
             .filter(|it| !is_old(it) && !first_witness.as_ref().is_some_and(is_old));
@@ -158,6 +161,9 @@ impl Run {
             }
         } else {
             old.replicas().for_each(|replica| old.kill(replica));
+        }
+        if let Some(dead) = witness.take_if(|_| end == End::RescueWithADeadWitness) {
+            dead.replicas().for_each(|replica| dead.kill(replica));
         }
         dice.pause(0..3000).await;
         let left = self.owners_device(&old, "left");

@@ -23,7 +23,7 @@ fn no_position_is_used_twice_and_nothing_is_lost_unsaid() {
 #[test]
 fn a_group_goes_from_standby_to_standby_with_no_position_used_twice() {
     let mut coverage = Coverage::new();
-    sweep(0..8, Some("Standbys"), 1, |seed, report| {
+    sweep(0..12, Some("Standbys"), 1, |seed, report| {
         assert_eq!(report.violations, [], "seed {seed}");
         coverage.extend(report.coverage);
     });
