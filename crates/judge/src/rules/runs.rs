@@ -109,7 +109,8 @@ impl Judge<'_> {
         // A screen, unlike one page, may also pass over the messages that are purged at its head.
         let is_passed = |at: &u64| {
             !matches!(kind, ReadKind::Messages { .. })
-                && model.purged_by(*at).is_some_and(|purge| purge < run.positions.end)
+                && (model.starting.expired.contains(*at)
+                    || model.purged_by(*at).is_some_and(|purge| purge < run.positions.end))
         };
         let wanted = skipped.iter().find_map(|skipped| match kind.owes() {
             Mode::Full => Some(skipped.start),
