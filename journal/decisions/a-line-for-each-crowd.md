@@ -64,11 +64,11 @@ One thread gets a forty-fifth of a starved core, which is less than the arrivals
 | A handoff in mid-rush, through homes; direct. Calm is 0.7 s, for a group a quarter the size. | Twice calm | 6.4 s | **9.4 s; 11.3 s** |
 | `full-house-small.toml` with only the leader's death: disturbed joins' p99 | 1 s | | 553 ms. At the largest home the p90 was 192, and the longest 1,047. |
 | `full-house-small.toml` | Every budget | | **Void**, with the generator 612 ms late. 4.6 s around the switch. |
-| `crowded-home.toml`: p99 around the switch, ms | 300 | 328, 544, 1,300 | **364**. Three later runs had 367, 487 and 338, and failed `no_gaps`. |
+| `crowded-home.toml`: p99 around the switch, ms | 300 | 328, 544, 1,300 | **364**. Four later runs had 367, 487, 338 and 475, and failed `no_gaps`. |
 | A home dies with about 15,000 readers, before replicas of one core each | | | Every gate held. Other joins' p99 was 16 ms. |
 | The same with about 30,000 | | | Other joins' p99 was 107 ms, but **`everyone_in` failed**, which was not traced. 100,000 were not tried. |
 
-Two of those three `crowded-home` runs were read. First screens had left out slots, and the judge did not yet let them pass over purged messages.
+In those runs first screens had passed over purged messages, as they now may, but the judge knew no purges of the starting history. A small scenario had 88 such violations, and none once it did. `crowded-home` was not run again.
 The three runs at 3,000 direct, and one of each starved case, had the floor of 32 places that was not kept.
 
 ## The limit
