@@ -31,3 +31,5 @@ Any point between two commands is a whole cut, so replicas need not agree on the
 **Limits.** A log keeps the latest 131,072 ends. A handoff's bulk copy carries none. Past either, a standby that still lacks that second needs a second copy, as before.
 
 **Test.** The expected failure passes, now with a restart of the source after the burst.
+
+**Still open:** over 8 MiB between a stream's own name or topic and its purge, which no cut may owe. The expected failure is in `known/second_copies.rs`.

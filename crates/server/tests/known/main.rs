@@ -15,6 +15,7 @@ mod healed_splits;
 mod leaving;
 mod leftovers;
 mod mistaken_words;
+mod second_copies;
 mod slow_phones;
 #[allow(dead_code)]
 mod stage;
