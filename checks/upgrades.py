@@ -22,6 +22,7 @@ from typing import Any
 Rows = list[dict[str, Any]]
 
 OLD, NEW = (Path(it).resolve() for it in sys.argv[1:])
+OLD_VERSION = subprocess.check_output([OLD / "guildhall", "--version"], text=True).split()[1]
 MEMBER = Path(__file__).resolve().parents[1] / "fixtures/member.mjs"
 PLACES = "Guild", "Guild/Staff", "Guild/Fleeting", "Stays", "Stays/Along"
 SHELL_USERS = "bob", "dee"
@@ -132,9 +133,9 @@ class Server:
             replica.terminate()
         assert not any([replica.wait(60) for replica in self.replicas]), self.name
 
-    def upgrade(self, version: str) -> None:
+    def upgrade(self) -> None:
         shutil.copytree(self.name, f"{self.name}-copy")
-        if version < "0.4.0":
+        if OLD_VERSION < "0.4.0":
             upgrades = self.on_each("upgrade", *["--latest"] * (self.count == 3))
             assert not any([upgrade.wait(120) for upgrade in upgrades]), self.name
         self.start()
@@ -154,6 +155,16 @@ def invite(user: str, *words: object) -> str:
     return do(user, "invite", "create", *words)[0]["link"]
 
 
+def first_commits(user: str, link: str) -> Rows:
+    """Joins. From 0.6.0 on the first screen leaves commits out, so a run begins at each head."""
+    lines = do(user, "join", link, "--as", user)
+    if OLD_VERSION < "0.6.0":
+        return [it for it in lines if "kind" in it]
+    heads = {(it["stream"], it["head"]) for it in lines[0]["streams"]}
+    commits = [it for place in PLACES for it in do("ada", "history", place)]
+    return [it for it in commits if (it["stream"], it["position"]) in heads]
+
+
 def make_a_past(ember: Server, frost: Server, hearth: Server) -> tuple[str, str]:
     """Leaves Guild at frost and Stays at ember. Gives Guild's first link, and one with Staff."""
     do("bob", "register", hearth.hint, "bob")
@@ -166,7 +177,7 @@ def make_a_past(ember: Server, frost: Server, hearth: Server) -> tuple[str, str]
     link, staff = invite("ada", "Guild"), invite("ada", "Guild", "--with", "Staff")
     for user in SHELL_USERS:
         for each in staff, invite("ada", "Stays", "--with", "Along"):
-            deliver(user, [it for it in do(user, "join", each, "--as", user) if "kind" in it])
+            deliver(user, first_commits(user, each))
     for user in "cyd", "spam":
         do(user, "join", staff, "--as", user)
     for user in LIBRARY_USERS:
@@ -239,21 +250,22 @@ def expect_all_read(link: str) -> int:
     histories = {place: do("ada", "history", place) for place in PLACES}
     for place, history in histories.items():
         stream, ids = history[0]["stream"], [commit["id"] for commit in history]
-        for receipt in receipts:
-            assert receipt["stream"] != stream or ids[receipt["position"]] == receipt["id"], receipt
+        # Positions jump at the upgrade, so they are not indexes.
+        id_at = {commit["position"]: commit["id"] for commit in history}
+        for receipt in (it for it in receipts if it["stream"] == stream):
+            assert id_at.get(receipt["position"]) == receipt["id"], receipt
         readers = {user: got for (user, of), got in delivered.items() if of == stream}
         members = {"Guild": SHELL_USERS + LIBRARY_USERS, "Guild/Fleeting": ()}
         assert set(readers) == set(members.get(place, SHELL_USERS)), (place, list(readers))
         for user, got in readers.items():
-            positions = [ids.index(it) for it in got]
-            end = max(positions[-1], newest[place]) + 1
-            assert positions == list(range(positions[0], end)), (user, place, positions)
+            indexes = [ids.index(it) for it in got]
+            end = max(indexes[-1], ids.index(id_at[newest[place]])) + 1
+            assert indexes == list(range(indexes[0], end)), (user, place, indexes)
     return sum(map(len, histories.values()))
 
 
 def play() -> None:
     global programs
-    version = run(OLD / "guildhall", "--version").split()[1]
     ember, frost = Server("ember", 3), Server("frost", 3, 'sealed_directory = "sealed"\n')
     hearth = Server("hearth", 1)
     servers = [frost, ember, hearth]
@@ -263,7 +275,7 @@ def play() -> None:
 
     programs = NEW
     for server in servers:
-        server.upgrade(version)
+        server.upgrade()
     expect_same(histories | lists)
     old_client = attempt(OLD / "guildhall", "--profile", "late", "join", link)
     assert old_client.returncode and "version" in old_client.stderr, old_client
@@ -294,7 +306,8 @@ def play() -> None:
     for place in PLACES:
         do("ada", "audit", place)
     deliveries = sum(map(len, delivered.values()))
-    print(f"{version}: ok, {commits} commits, {len(receipts)} receipts, {deliveries} deliveries")
+    counts = f"{commits} commits, {len(receipts)} receipts, {deliveries} deliveries"
+    print(f"{OLD_VERSION}: ok, {counts}")
 
 
 def main() -> None:
