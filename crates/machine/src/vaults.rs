@@ -57,11 +57,7 @@ impl Vaults {
         self.rows.get(&vault.user).is_none_or(|held| footprint(held) < footprint(vault))
     }
 
-    pub(crate) fn insert(&mut self, mut vault: Arc<Vault>) {
-        // Earlier releases stored groups there that a replay of their deposits does not bring.
-        if !vault.joined.is_empty() {
-            Arc::make_mut(&mut vault).joined.clear();
-        }
+    pub(crate) fn insert(&mut self, vault: Arc<Vault>) {
         let Vault { user, certificate, .. } = &*vault;
         self.remove(user);
         self.users.insert(certificate.recovery, *user);
