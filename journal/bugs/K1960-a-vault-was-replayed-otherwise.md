@@ -4,7 +4,7 @@
 
 | Option | Verdict |
 |---|---|
-| Drop the groups as a row is loaded | The gap still differs, and so does a deposit that found the list full. |
+| Drop the groups as a row is loaded | Tried, in `dfbe5484`. The gap still differs, and so does a deposit that found the list full. |
 | **Apply those commands as 0.6.0 did** | Built, as `Rule::KeyLogs`. The first deposit of format 6 drops the list on every replica alike. |
 
 The tests are in `machine/src/legacy/vaults.rs`. [The search](../runs/replaying-0.6.0.md) found three smaller differences too.
