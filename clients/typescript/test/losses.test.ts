@@ -12,7 +12,6 @@ import { frozen } from "./cluster.js";
 import { pinned as transport } from "./resident.js";
 import { cluster } from "./running.js";
 
-/** The position of index 0 after a first loss. */
 /** The position of index 0 after the last loss. */
 const baseOf = (group: Group): bigint => BigInt(group.chain?.current.loss || assert.fail()) << 40n;
 
@@ -104,14 +103,14 @@ test("one backup is restored twice, and each device is told what it lost", { tim
   const say = async (text: string) => (await writer.group.sendText(writer.group.id, text)).position;
   const restore = await cluster.backUpEmber();
   const unsaved = writer.group.save();
-  const said = await say("after the backup");
+  const { position: said, index } = await writer.group.sendText(writer.group.id, "after the backup");
   await Promise.all([readTo(writer.session, said), readTo(reader.session, said)]);
   const asleep = writer.group.save();
 
   await restore();
   const first = await say("after the first loss");
   // The loss slot comes first, and then a jump.
-  const early = baseOf(writer.group) + said;
+  const early = baseOf(writer.group) + index;
   const told = { delivered: [early, first - 1n, first], lost: [[said, early]] };
   for (const { session } of [writer, reader]) assert.deepEqual(await readTo(session, first), told);
   assert.deepEqual([lostOf(writer.group), lostOf(reader.group)], [[said], []]);
@@ -125,7 +124,7 @@ test("one backup is restored twice, and each device is told what it lost", { tim
   assert.deepEqual(lostOf(writer.group), [said, first]);
   const repeated = [];
   for (const lost of writer.group.lost()) repeated.push((await writer.group.repeat(lost))?.position);
-  const slot = baseOf(writer.group) + said;
+  const slot = baseOf(writer.group) + index;
   assert.ok(slot > first);
   const last = repeated.at(-1) ?? 0n;
   assert.deepEqual([repeated, lostOf(writer.group)], [[last - 1n, last], []]);

@@ -156,7 +156,7 @@ for (const modes of MODES.flatMap((first) => MODES.map((second): TailMode[] => [
       let last: bigint | undefined;
       for await (const event of await reader.resume({ mode })) {
         if (event.kind === "Commits") delivered.push(...event.commits.map(({ position }) => position));
-        if (event.kind === "Commits" && event.state.head.position === last) break;
+        if (event.kind === "Commits" && event.state.numbering.position(event.state.head.position) === last) break;
         if (event.kind !== "CaughtUp" || last !== undefined) continue;
         assert.ok(mode === "Heads" || posted.every((position) => delivered.includes(position)));
         const { group: newcomer } = await member();
