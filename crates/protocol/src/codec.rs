@@ -66,11 +66,12 @@ pub(crate) fn decode_prefix<'a, T: Deserialize<'a>>(
     Ok((value.map_err(|error| DecodeError::Malformed(error.to_string()))?, decoder.rest))
 }
 
-/// Whether `bytes` begin with a variant that the enum `T` does not have.
+/// Whether `bytes` begin with a variant that the enum `T` does not have. Its number is one byte, so a
+/// byte that announces another is malformed.
 pub(crate) fn is_later_kind<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> bool {
     let mut decoder = Decoder::new(&bytes[..bytes.len().min(1)]);
-    T::deserialize(&mut decoder).is_err()
-        && bytes.first().zip(decoder.kinds).is_some_and(|(kind, kinds)| usize::from(*kind) >= kinds)
+    let is_later = |(kind, kinds): (&u8, usize)| (kinds..0x80).contains(&usize::from(*kind));
+    T::deserialize(&mut decoder).is_err() && bytes.first().zip(decoder.kinds).is_some_and(is_later)
 }
 
 /// The first byte of every hashed input, which keeps different kinds of input apart.
