@@ -12,4 +12,6 @@ With the history committed by 0.5.0 and then upgraded, the case's backup, refill
 
 **Cost.** An owner's purge reads one block.
 
-**Tests.** `a_purge_of_what_is_recent_never_counts_as_old` in `replayed/rates.rs`, and `an_audit_allows_for_a_day_that_was_begun_by_a_purge_of_what_is_recent`. Both failed without the fix, as did 6 of 6 seeds of `Replays`.
+Since K442, a moderator's purge of a slot that is not there yet counts against their day on purpose, since it may be a senior's.
+
+**Tests.** `a_purge_of_what_is_recent_counts_as_old_only_if_it_may_take_a_seniors_text` in `replayed/rates.rs`, and `an_audit_allows_for_a_day_that_was_begun_by_a_purge_of_what_is_recent`. Both failed without the fix, as did 6 of 6 seeds of `Replays`.

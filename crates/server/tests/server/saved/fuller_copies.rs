@@ -264,7 +264,13 @@ fn a_group_goes_back_to_the_copy_of_a_target_that_a_reopening_passed_over() {
         scene.say("AFTER THE BACKUP").await;
         let target = scene.site("third").await;
         let wait = order(&scene, &target);
-        within(seconds(10), "the freeze", || scene.first.is_in_phase("frozen")).await;
+        // The freeze is shorter than the steps that `within` has by then.
+        let freeze = async {
+            while !scene.first.is_in_phase("frozen") {
+                sleep(ms(1)).await;
+            }
+        };
+        timeout(seconds(10), freeze).await.expect("the freeze");
         part(&scene, &scene.first, &target);
         wait.abort();
         keeper.restore(&scene.first, &[0]).await;

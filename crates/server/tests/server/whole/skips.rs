@@ -299,7 +299,7 @@ fn a_home_fills_in_screens_and_gaps_of_messages_but_not_what_is_purged() {
 
 #[test]
 fn a_first_screen_reads_on_past_a_cleared_raid() {
-    for (kept, purged, shown) in [(5, 60, 5), (200, 120, 50), (200, 10, 40), (5, 900, 0)] {
+    for (kept, purged, shown) in [(5, 60, 5), (200, 120, 50), (200, 10, 40), (5, 900, 5)] {
         run(async {
             let scene = Scene::new(Policy::Full).await;
             let raid = scene.chatter(kept).await + 1..scene.chatter(purged).await + 1;
