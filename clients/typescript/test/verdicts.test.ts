@@ -27,9 +27,8 @@ function at(position: bigint, tenure = 0): Held {
 /** An authority whose one stream ends at `head`, and which refuses every read. */
 function authority(head: Held) {
   const statement = { value: { heads: [head], tenure: head.tenure, verdicts: [] } };
-  const streams = [
-    { state: { head, tip: { tree: Tree.EMPTY } }, storedMember: { floor: 0n }, page: [], numbering: Numbering.PLAIN },
-  ];
+  const [tip, numbering] = [{ stream, tree: Tree.EMPTY, roots: { settings: "2".repeat(64) } }, Numbering.PLAIN];
+  const streams = [{ state: { head, tip, numbering }, storedMember: { floor: 0n }, page: [], numbering }];
   const ask = async (operation: Operation | (() => Operation)) => {
     const { kind } = typeof operation === "function" ? operation() : operation;
     if (kind === "Read") throw new Refused("NoAccess");
