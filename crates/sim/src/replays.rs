@@ -208,8 +208,10 @@ impl<'a> Plot<'a> {
         self.owner.set(hall, Setting::Rule(Guarded(true))).await?;
         let passing = Content::PassOwnership { user: heir.client().user(), record: None };
         let early = history(self.owner, hall).await?;
-        let end = early.iter().take(2 * PADDING).map(Commit::position).max().unwrap_or(0) + 1;
-        let purge = Content::Purge { ranges: vec![1..end; 1] };
+        let early = Vec::from_iter(early[1..2 * PADDING].iter().map(Commit::position));
+        // No range may span a jump's hole, and one of a single position would take a name in use.
+        let runs = early.chunk_by(|one, next| one + 1 == *next).filter(|it| it.len() > 1);
+        let purge = Content::Purge { ranges: runs.map(|it| it[0]..it[it.len() - 1] + 1).collect() };
         all_land(self.owner, hall, [vec![passing], vec![purge; 3]].concat()).await?;
         heir.pass_ownership(hall, self.owner.client().user()).await.map(drop)
     }
