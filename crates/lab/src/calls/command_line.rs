@@ -135,8 +135,10 @@ async fn member(stage: &mut Stage) -> anyhow::Result<()> {
     repeat("cli join, as text", async || {
         let key = stage.newcomer();
         let time = member.insert(Profile::new(stage, &key)?).run(stage, &join)?;
-        let (lead, end) =
-            (format!("{:>6} ", stage.length - 1), format!("{:.8} joined", key.public()));
+        let (lead, end) = (
+            format!("{:>6} ", stage.position(stage.length - 1)),
+            format!("{:.8} joined", key.public()),
+        );
         let is_own = |line: String| line.starts_with(&lead) && line.ends_with(&end);
         ensure!(output(stage)?.map_while(Result::ok).any(is_own), "the join is not shown");
         Ok(time)

@@ -74,7 +74,7 @@ pub async fn reads(stage: &Stage) -> anyhow::Result<()> {
     .await?;
     repeat("library audit", async || {
         let (audit, time) = timed(stage.owner().audit(stream, tasks, |_| {})).await?;
-        stage.check_head(audit.head.position, audit.head.id)?;
+        stage.check_head(stage.position(audit.head.index().0), audit.head.id)?;
         stage.check_audit(audit.progress.commits, audit.state.roster.len()).map(|()| time)
     })
     .await
@@ -110,8 +110,8 @@ pub async fn hand_off(stage: &mut Stage) -> anyhow::Result<()> {
 pub async fn sealed(stage: &mut Stage) -> anyhow::Result<()> {
     let snapshot = stage.owner().snapshot().await?;
     let stream = &snapshot.streams()[0];
-    let (head, header) = (stream.signed_head(), stream.header());
-    ensure!(stream.settings().seal == Some(head.position), "the head is no seal");
+    let (head, header) = (stream.head(), stream.header());
+    ensure!(stream.settings().seal == Some(header.position), "the head is no seal");
     stage.check_head(head.position - 1, header.previous)?;
     stage.saved(head.position, head.id)
 }

@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use guildhall_client::{Client, Environment, Group, Options};
 use guildhall_net::{NetOptions, system_host};
-use guildhall_protocol::{CommitId, Content, Hint, InviteLink, PublicKey, SecretKey, StreamId};
+use guildhall_protocol::{
+    CommitId, Content, Hint, Index, InviteLink, Numbering, PublicKey, SecretKey, StreamId,
+};
 
 use super::table::{milliseconds, print_row};
 use crate::cluster::cores::Cores;
@@ -36,8 +38,9 @@ pub struct Stage {
     cluster: Cluster,
     starting: Starting,
     members: BTreeSet<PublicKey>,
-    /// The group-wide stream's length, and the ids that receipts have named.
+    /// The group-wide stream's length, its positions, and the ids that receipts have named.
     pub length: u64,
+    numbering: Numbering,
     receipts: BTreeMap<u64, CommitId>,
 }
 
@@ -75,6 +78,7 @@ impl Stage {
             members: plan.members(0).iter().map(|user| keys.public(*user)).collect(),
             // The seeded history ends with each home's card.
             length: starting.streams[0].length + homes.len() as u64,
+            numbering: Numbering::default(),
             receipts: BTreeMap::new(),
             plan,
             keys,
@@ -90,7 +94,7 @@ impl Stage {
     }
 
     /// From killing one replica, or all three, until they serve again.
-    pub async fn time_restarts(&self) -> anyhow::Result<()> {
+    pub async fn time_restarts(&mut self) -> anyhow::Result<()> {
         let authority = self.plan.group(0).tenures[self.link.tenure as usize];
         let all = Vec::from_iter(replicas(&self.plan, authority));
         for (name, ids) in [("start one replica", &all[..1]), ("start all replicas", &all[..])] {
@@ -101,12 +105,29 @@ impl Stage {
                 ids.iter().try_for_each(|id| self.cluster.start(*id))?;
                 self.cluster.wait_until_serving(ids, START_LIMIT).await?;
                 times.push(milliseconds(began.elapsed()));
-                let head = self.owner().snapshot().await?.streams()[0].signed_head();
+                let head = self.owner().snapshot().await?.streams()[0].head();
                 self.check_head(head.position, head.id)?;
             }
             print_row(name, "ms", times);
         }
-        Ok(())
+        self.make_jump().await
+    }
+
+    /// All replicas were killed, so exactly one jump must come before the next commit.
+    async fn make_jump(&mut self) -> anyhow::Result<()> {
+        let owner = self.owner();
+        let receipt = owner.send_text(self.stream(), "Back again!").await?;
+        self.numbering = owner.snapshot().await?.streams()[0].numbering().clone();
+        let jumps = Vec::from_iter(self.numbering.jumps().iter().map(|jump| jump.index));
+        ensure!(jumps == [self.length], "jumps at {jumps:?}, not at {}", self.length);
+        ensure!(!self.numbering.has_loss(), "a loss was declared");
+        self.length += 1;
+        self.saved(receipt.position(), receipt.id())
+    }
+
+    /// That of the group-wide stream's commit at `index`.
+    pub fn position(&self, index: u64) -> u64 {
+        self.numbering.position(Index(index))
     }
 
     pub fn hint(&self, server: ServerNumber) -> Hint {
@@ -136,13 +157,14 @@ impl Stage {
 
     /// Notes a receipt, which must be for the next position.
     pub fn saved(&mut self, position: u64, id: CommitId) -> anyhow::Result<()> {
-        ensure!(position == self.length, "a receipt for {position}, not {}", self.length);
+        let next = self.position(self.length);
+        ensure!(position == next, "a receipt for {position}, not {next}");
         self.receipts.insert(position, id);
         self.length += 1;
         Ok(())
     }
 
-    /// Sends what a member who is away misses. Returns its first position.
+    /// Sends what a member who is away misses. Returns its first index.
     pub async fn make_gap(&mut self) -> anyhow::Result<u64> {
         let (owner, start, mut entries) = (self.owner(), self.length, Vec::new());
         for _ in 0..GAP_MESSAGES {
@@ -164,14 +186,16 @@ impl Stage {
     }
 
     pub fn check_head(&self, position: u64, id: CommitId) -> anyhow::Result<()> {
-        ensure!(position + 1 == self.length, "a head at {position} of {}", self.length);
+        let last = self.position(self.length - 1);
+        ensure!(position == last, "a head at {position}, not {last}");
         self.check_id(position, id)
     }
 
-    /// Checks that `commits` are every one from `start` to the head.
+    /// Checks that `commits` are every one from the index `start` to the head.
     pub fn check_commits(&self, start: u64, commits: &[(u64, CommitId)]) -> anyhow::Result<()> {
         let positions = commits.iter().map(|commit| commit.0);
-        ensure!(positions.eq(start..self.length), "not positions {start}..{}", self.length);
+        let expected = (start..self.length).map(|index| self.position(index));
+        ensure!(positions.eq(expected), "not the commits {start}..{}", self.length);
         commits.iter().try_for_each(|(position, id)| self.check_id(*position, *id))
     }
 
@@ -184,10 +208,13 @@ impl Stage {
     /// Checks that `commits` end with the head, and have the newest messages that a first screen holds.
     pub fn check_messages(&self, commits: &[(u64, CommitId)]) -> anyhow::Result<()> {
         let (seeded, ids) = (&self.starting.streams[0], BTreeMap::from_iter(commits.to_vec()));
-        let is_message = |at: &u64| self.receipts.contains_key(at) || seeded.messages.contains(*at);
+        let is_message = |at: &u64| {
+            self.receipts.contains_key(&self.position(*at)) || seeded.messages.contains(*at)
+        };
         let screen = self.plan.scenario.clients.first_screen_commits as usize;
         let newest = (0..self.length).rev().filter(is_message).take(screen);
-        let missing = newest.chain([self.length - 1]).find(|at| !ids.contains_key(at));
+        let mut wanted = newest.chain([self.length - 1]).map(|index| self.position(index));
+        let missing = wanted.find(|at| !ids.contains_key(at));
         ensure!(missing.is_none(), "a first screen lacks position {missing:?}");
         commits.iter().try_for_each(|(position, id)| self.check_id(*position, *id))
     }

@@ -70,7 +70,7 @@ pub async fn measure(stage: &mut Stage) -> anyhow::Result<()> {
     .await?;
     let start = stage.length.saturating_sub(HISTORY_COMMITS);
     repeat(&format!("typescript history of {}", stage.length - start), async || {
-        let (lines, time) = call(stage, &key, &["history", &start.to_string()])?;
+        let (lines, time) = call(stage, &key, &["history", &stage.position(start).to_string()])?;
         stage.check_commits(start, &commits(stage, &lines)).map(|()| time)
     })
     .await
