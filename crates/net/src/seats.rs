@@ -42,10 +42,11 @@ pub struct Connections(Arc<Mutex<Table>>, Arc<Unsent>, Pacer, Origins);
 struct Table {
     seats: HashMap<u64, Holder>,
     /// Seats that can be taken, by when they were last used: of users with no call, of users in
-    /// line, and the rest.
+    /// line, of handshakes, and of strangers, who are silent or may be unknown servers.
     idle_users: BTreeMap<u64, u64>,
     in_line: BTreeMap<u64, u64>,
-    unproven: BTreeMap<u64, u64>,
+    connecting: BTreeMap<u64, u64>,
+    strangers: BTreeMap<u64, u64>,
     kept: HashMap<ServerKey, usize>,
     /// The addresses that have met their quota since their connections were last looked at, and when that was.
     crowded: (std::collections::HashSet<IpAddr>, Option<Instant>),
@@ -67,6 +68,8 @@ struct Holder {
 /// What is known of a caller.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Standing {
+    /// It has not said what it is.
+    Silent,
     Connecting,
     /// A user who waits for a handshake.
     InLine,
@@ -120,9 +123,8 @@ impl Table {
             Standing::User { calls: 0 } => _ = self.idle_users.insert(holder.used, seat),
             Standing::User { .. } => {}
             Standing::InLine => _ = self.in_line.insert(holder.used, seat),
-            Standing::Connecting | Standing::Server(_) => {
-                _ = self.unproven.insert(holder.used, seat)
-            }
+            Standing::Connecting => _ = self.connecting.insert(holder.used, seat),
+            Standing::Silent | Standing::Server(_) => _ = self.strangers.insert(holder.used, seat),
             Standing::Kept(key) => *self.kept.entry(key).or_default() += 1,
         }
         self.seats.insert(seat, holder);
@@ -132,7 +134,8 @@ impl Table {
         let holder = self.seats.remove(&seat)?;
         self.idle_users.remove(&holder.used);
         self.in_line.remove(&holder.used);
-        self.unproven.remove(&holder.used);
+        self.connecting.remove(&holder.used);
+        self.strangers.remove(&holder.used);
         if let Standing::Kept(key) = holder.standing
             && let Some(count @ 2..) = self.kept.remove(&key)
         {
@@ -155,7 +158,7 @@ impl Connections {
         table.insert(
             seat.1,
             Holder {
-                standing: Standing::Connecting,
+                standing: Standing::Silent,
                 used: seat.1,
                 close,
                 socket: None,
@@ -259,9 +262,26 @@ impl Seat {
     /// Whether a user may stay. Past `limit` one replaces the longest idle user. But if a crowd waits, one
     /// who `is_behind_it` is refused, and any other replaces its last. So a crowd undoes no handshake,
     /// displaces no server, and keeps nobody else out.
-    pub async fn fit_user(&self, limit: usize, is_behind_it: bool, refusals: &Refusals) -> bool {
+    ///
+    /// Strangers who hold most seats give way first, since they would leave no user to replace.
+    pub async fn fit_user(
+        &self,
+        (limit, is_behind_it): (usize, bool),
+        handler: &dyn Handler,
+        refusals: &Refusals,
+    ) -> bool {
         if !self.fit_address(refusals) {
             return false;
+        }
+        self.prove(Standing::Connecting);
+        let next_stranger = || {
+            let table = self.table();
+            let (open, are_many) =
+                (table.seats.len(), table.strangers.len() > table.seats.len() / 2);
+            table.strangers.values().next().copied().filter(|_| open > limit && are_many)
+        };
+        while let Some(seat) = next_stranger() {
+            self.evict_unless_known(seat, limit, handler, refusals).await;
         }
         let replaced = {
             let table = self.table();
@@ -282,31 +302,45 @@ impl Seat {
     /// Closes others until at most `limit` are open. Returns whether that could be done.
     pub async fn fit(&self, limit: usize, handler: &dyn Handler, refusals: &Refusals) -> bool {
         loop {
-            let (seat, standing) = {
+            let seat = {
                 let table = self.table();
                 if table.seats.len() <= limit {
                     return true;
                 }
-                let firsts = [&table.idle_users, &table.in_line, &table.unproven]
-                    .map(|order| order.iter().find(|(_, seat)| **seat != self.1));
+                let firsts =
+                    [&table.idle_users, &table.in_line, &table.connecting, &table.strangers]
+                        .map(|order| order.iter().find(|(_, seat)| **seat != self.1));
                 let Some((_, &seat)) = firsts.into_iter().flatten().min() else {
                     refusals.note(limit);
                     return false;
                 };
-                (seat, table.seats[&seat].standing)
+                seat
             };
-            match standing {
-                Standing::Server(key)
-                    if self.table().kept.get(&key) < Some(&KEPT_PER_SERVER_MAX)
-                        && handler.knows(key) =>
-                {
-                    self.table().update(seat, |_| Standing::Kept(key));
-                }
-                _ => {
-                    refusals.note(limit);
-                    self.evict(seat).await;
-                }
+            self.evict_unless_known(seat, limit, handler, refusals).await;
+        }
+    }
+
+    /// A server that the handler knows keeps its seat from now on.
+    async fn evict_unless_known(
+        &self,
+        seat: u64,
+        limit: usize,
+        handler: &dyn Handler,
+        refusals: &Refusals,
+    ) {
+        let standing = self.table().seats.get(&seat).map(|holder| holder.standing);
+        match standing {
+            Some(Standing::Server(key))
+                if self.table().kept.get(&key) < Some(&KEPT_PER_SERVER_MAX)
+                    && handler.knows(key) =>
+            {
+                self.table().update(seat, |_| Standing::Kept(key));
             }
+            Some(_) => {
+                refusals.note(limit);
+                self.evict(seat).await;
+            }
+            None => {}
         }
     }
 
@@ -377,23 +411,61 @@ impl Refusals {
     }
 }
 
-#[tokio::test]
-async fn at_the_limit_a_user_replaces_the_longest_idle_or_the_last_of_a_crowd_that_they_are_not_in()
-{
-    let cases =
-        [(LONG, true, vec![0]), (LONG + 1, true, vec![]), (LONG + 1, false, vec![LONG + 1])];
-    for (in_line, is_behind, replaced) in cases {
+#[cfg(test)]
+mod tests {
+    use guildhall_host::{Incoming, Response};
+
+    use super::*;
+
+    const KNOWN: ServerKey = [1; 32];
+
+    struct KnowsOne;
+
+    impl Handler for KnowsOne {
+        fn handle(self: Arc<Self>, _: Incoming) -> Response {
+            unreachable!("nobody calls")
+        }
+
+        fn knows(&self, server: ServerKey) -> bool {
+            server == KNOWN
+        }
+    }
+
+    /// Whom a user replaces among `standings`, which fill the limit.
+    async fn replaced_among(standings: &[Standing], is_behind: bool) -> Vec<usize> {
         let (connections, from) = (Connections::default(), IpAddr::from([127, 0, 0, 1]));
-        let enter = |standing| {
+        let enter = |standing: &Standing| {
             let (seat, lease) = connections.enter(from);
-            seat.prove(standing);
+            seat.prove(*standing);
             tokio::spawn(lease.run(std::future::pending()))
         };
-        let standings = [vec![Standing::User { calls: 0 }], vec![Standing::InLine; in_line]];
-        let open = Vec::from_iter(standings.concat().into_iter().map(enter));
-        let (newcomer, _lease) = connections.enter(from);
-        let stays = newcomer.fit_user(open.len(), is_behind, &Refusals::new("test")).await;
+        let open = Vec::from_iter(standings.iter().map(enter));
+        let ((newcomer, _lease), refusals) = (connections.enter(from), Refusals::new("test"));
+        let stays = newcomer.fit_user((open.len(), is_behind), &KnowsOne, &refusals).await;
+        let replaced = Vec::from_iter((0..open.len()).filter(|it| open[*it].is_finished()));
         assert_eq!(stays, !replaced.is_empty());
-        assert_eq!(Vec::from_iter((0..open.len()).filter(|it| open[*it].is_finished())), replaced);
+        replaced
+    }
+
+    #[tokio::test]
+    async fn at_the_limit_a_user_replaces_the_longest_idle_or_the_last_of_a_crowd_that_they_are_not_in()
+     {
+        let cases =
+            [(LONG, true, vec![0]), (LONG + 1, true, vec![]), (LONG + 1, false, vec![LONG + 1])];
+        for (in_line, is_behind, replaced) in cases {
+            let standings = [vec![Standing::User { calls: 0 }], vec![Standing::InLine; in_line]];
+            assert_eq!(replaced_among(&standings.concat(), is_behind).await, replaced);
+        }
+    }
+
+    #[tokio::test]
+    async fn strangers_who_hold_most_seats_give_way_to_a_user() {
+        use Standing::{Connecting, Server, Silent, User};
+        for stranger in [Silent, Server([2; 32])] {
+            let standings = [vec![Connecting, Server(KNOWN)], vec![stranger; 4]].concat();
+            assert_eq!(replaced_among(&standings, false).await, [2]);
+            let standings = [stranger, Connecting, User { calls: 1 }];
+            assert!(replaced_among(&standings, false).await.is_empty());
+        }
     }
 }

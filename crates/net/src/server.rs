@@ -179,11 +179,12 @@ impl Server {
         let line = lines.line_of(claim);
         if is_user {
             let limit = self.gate.limits.for_users();
-            if !Box::pin(seat.fit_user(limit, lines.is_long(&line), &self.refusals)).await {
+            let terms = (limit, lines.is_long(&line));
+            if !Box::pin(seat.fit_user(terms, &*self.gate.handler, &self.refusals)).await {
                 return Err(turn_away(&socket));
             }
-            seat.prove(Standing::InLine);
         }
+        seat.prove(if is_user { Standing::InLine } else { Standing::Connecting });
         let turn = Some(lines.wait_aloud(&line, &socket).await?);
         seat.prove(Standing::Connecting);
         Ok(Hello { socket: socket.into_std()?, read, claim, lane, turn })

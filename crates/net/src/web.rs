@@ -128,12 +128,13 @@ pub fn serve_web(
     }
     let limits = options.limits;
     let (seats, refusals) = (options.connections.clone(), Refusals::new("web"));
-    let gate = Gate::new(limits, None, handler);
+    let gate = Gate::new(limits, None, handler.clone());
     let site = Arc::new(Site { gate, options });
     let run = move |socket, seat, lease: Lease| lease.run(site.clone().converse(socket, seat));
     Ok(async move {
-        let (limit, refusals) = (limits.for_users(), &refusals);
-        let fits = |seat: Seat| async move { seat.fit_user(limit, true, refusals).await };
+        let (limit, handler, refusals) = (limits.for_users(), &*handler, &refusals);
+        let fits =
+            |seat: Seat| async move { seat.fit_user((limit, true), handler, refusals).await };
         tokio::select! {
             biased;
             never = seats.shed(limits.unsent_bytes_max, refusals) => match never {},
