@@ -1,7 +1,7 @@
 //! A crowd leaves the other members of its group their part of what they share.
 
 use guildhall_client::Error;
-use guildhall_protocol::Content;
+use guildhall_protocol::{Content, Frame, Problem};
 
 use crate::harness::*;
 use crate::stage::*;
@@ -29,10 +29,16 @@ fn a_member_can_retract_at_a_full_server_whatever_a_crowd_has_been_refused() {
         let wire = scene.wire(None);
         let ranges = Vec::from_iter((1 << 30..).step_by(2).take(256).map(|it| it..it + 1));
         for user in &crowd {
+            let mut is_used_up = true;
             for replica in scene.first.replicas() {
                 let purge =
                     wire.entry(&user.key, stream, Content::Purge { ranges: ranges.clone() });
-                wire.call((&scene.first, replica), &wire.submit(vec![purge])).await;
+                let answer = wire.call((&scene.first, replica), &wire.submit(vec![purge])).await;
+                is_used_up &= answer == Frame::Problem(Problem::Full);
+            }
+            // Room comes back within seconds, so the member asks while there is none.
+            if is_used_up {
+                break;
             }
         }
         let retracted = author.retract(stream, second).await;
