@@ -3,7 +3,7 @@
 **Problem.** Every release so far cut off every installed app and every other server, because BCS has no lengths on variants and no room in structures. The running code also carries a switch for each old rule of applying.
 This release breaks once more, to formats that can grow, and takes in what channels, key logs, leases, zones and overload need.
 
-**State.** The numbers are raised, and the rows marked *built* are on main. Until the others are built, the three formats may still change, and no build of them counts as released.
+**State.** The break is built. What comes later is meant to come by the ways to grow below. No build counts as released before 0.7.0 is.
 
 ## What goes in
 
@@ -17,13 +17,13 @@ This release breaks once more, to formats that can grow, and takes in what chann
 | Zones | | Membership in letters | Membership in the log | Built |
 | Single faults | `Locked`; a circle's `Create` names its tenure | No seal from below a floor | | Built |
 | Size | | | Tables [in parts](../bugs/K1740-a-checkpoint-is-refused-past-8-million-members.md) | Built |
-| Overload | | Credit on trunks; the authority's signed word that it is full | | See its own entry |
+| Overload | | Credit on trunks; the authority's signed word that it is full; a crowd's mark in the TLS name | | Built |
 | [New positions after an unclean stop](jumps.md) | `Jump`, and a list of them in the settings of any format | `Offsets`, after receipts | A table of the last unclean start. A file for a clean stop. | Built |
 | Shelved copies | An entrustment that outlasts a loss | A stopped server's shortfall | A copy that is veiled | Built |
 | [Feeds](feeds-by-the-pair.md) | | A beat for each log and standby | Tables of beats and of waypoints; a copy's line | Built |
 | [Going on](one-way-to-go-on.md) | A `LossOrder` of version 2 lasts for its appointment | `Reopen` bears the owner's clock and her risk; a reply about leases bears a time | A count of alarms; beaten branches among rivals | Built |
 | [The front door](front-door.md) | `Timeout`, `KeepInvite`, `Previewed`; a pass in `Annex`; the timeouts' root and the preview's in `Roots` | `Preview`; a listing of timeouts; links of version 4 | Timeouts, beside the channels | Built |
-| Edits, reactions, imports | `Annex` ends in tagged bytes | | | Not built |
+| Edits, reactions, imports | `Annex` ends in tagged bytes | | | The room is built |
 | Growth of the rest | Below | Below | A switch for commands, and added rows, below | Built |
 | The compact roster | Same roots | | A new table for rows | Not built. It can come later by a switch, since a checkpoint is one replica's own. |
 
