@@ -145,7 +145,3 @@ The three expected failures pass, in `whole/wrong_clocks.rs`.
 
 **The price.** A server with no witness that kept running needs `server confirm time` after each stop of over 10 minutes. Until then `status` fails, its dates are early, it makes no token, hands nothing off, and puts off the invites that the stop may have ended.
 To take the kernel's word that its clock is synchronized was weighed on paper. systemd's `ProtectClock` forbids that call, and tests would depend on their host.
-
-## A replica signs only what a fellow has computed
-
-**Fixed.** [The decision](../decisions/agreed-heads.md) has the design and its cost. The expected failure passes, and the test that demanded the opposite is gone.

@@ -1,5 +1,7 @@
 # A replica signs only heads that a fellow has had
 
+**Built, and withdrawn.**
+
 **Problem.** A replica whose state was wrong signed it until the next comparison, about 12 s ([K67](../bugs/K67-two-faults-lose-commits-silently.md#a-replica-whose-state-is-wrong)). An earlier attempt held back each view until a peer's digest matched.
 It cost a round trip, and hung 8 runs of 29, since a refill reads the published view.
 
@@ -22,3 +24,7 @@ On simulated time, with 20 ms for every message, a write takes 80 ms at the lead
 Each publication with a commit sends a small frame to each fellow. With one replica down, answers wait for the slower of the other two to apply, where they waited only for its disk.
 
 **What it does not cover.** A wrong refusal changes no head. A fault between the comparison and the signature is not seen. A handoff's copy is not held back, and is checked by its target and the owner's mandate. A log with one voter has nobody to ask.
+
+**Withdrawn.** It is commit `4cfa3ea2`, and was taken back the same day. With it two tests failed that pass without it, and neither was traced:
+`promises::thousands_of_circles_that_are_made_just_before_the_freeze_…`, where a replica did not serve within 60 s, and `false_waits::a_forged_word_…`, at 15.6 s against 15.
+It may only have moved their draws, and so have uncovered faults that are still there. Put it back, and trace both.

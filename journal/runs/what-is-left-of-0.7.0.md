@@ -8,7 +8,8 @@ Nothing of the compact roster, the log's pipeline or applying in place is built,
 
 - `opening-night.toml` has not been played. [Its layout](../decisions/a-lab-for-opening-night.md) takes 195 machines. The large group was built only at half size, and a whole run tried at a hundredth of the traffic.
 - The lab's final reading of 20,000 groups in one process was slow, and was not traced. While the provider is dark its users go direct, which at full size would pass 20,000 open files.
-- Not measured: overflow checks, a bound id's join, telling a home of a join, and [agreed heads](../decisions/agreed-heads.md) under load.
+- Not measured: overflow checks, a bound id's join, and telling a home of a join. [Against 0.6.0](0.7.0-against-0.6.0.md) the tails lag, and processor time is up.
+- [Agreed heads](../decisions/agreed-heads.md), K67's fix, is withdrawn until two failures are traced.
 
 ## Who may sign, and copies
 

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use guildhall_machine::TenureId;
 use guildhall_protocol::{
     Ask, Contact, Frame, Hash, Operation, PublicKey, Request, Signed, Submit, Wanted,
@@ -131,10 +130,6 @@ impl Authority {
             }
             ReplicaRequest::Cut { log, logs, since, seen } => {
                 return backup::answer_cut(&self.replica, (log, logs), since, seen).await;
-            }
-            ReplicaRequest::Sums { log } => {
-                let shard = self.replica.shards.get(usize::from(log)).ok_or(PeerFrame::No)?;
-                return Ok(shard.state.agreement.sums().flat_map(|it| one(it.to_bytes())).boxed());
             }
             ReplicaRequest::Reaches { tenure, attempt } => {
                 handoff::reaches(self.tenure(tenure), attempt).await

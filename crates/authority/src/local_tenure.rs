@@ -177,7 +177,6 @@ impl LocalTenure {
     async fn cut(&self) -> Answer<ConfirmedCut> {
         self.check_start().await?;
         let cut = self.glance_when(TenureState::governs).await?.ok_or_else(|| self.unheld())?;
-        self.shard().agree().await?;
         self.check_lease().await?;
         Ok(ConfirmedCut(cut))
     }

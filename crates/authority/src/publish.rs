@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
+use guildhall_machine::Phase;
 use guildhall_machine::history::{PAGE_BYTES_MAX, ReadError, Reader, Stream, stored_slot};
-use guildhall_machine::{Group, Phase};
 use guildhall_protocol::limits::PAGE_SLOTS_MAX;
 use guildhall_protocol::{CommitId, Due, Head, PublicKey, Slot, Statement, StreamId, Tip};
 use guildhall_tail::{
@@ -105,26 +105,6 @@ impl LocalTenure {
         self.shard().state.read(read).await.ok()?
     }
 
-    /// As [`Self::signing`], but only what a fellow has computed too. All feeds would wait with one, so that of
-    /// `stream` gets another turn for the rest, unless this is its last.
-    async fn agreed_for(&self, stream: StreamId) -> Option<Cut> {
-        let cut = self.signing()?;
-        if !self.shard().view().publishes(self.id) {
-            return self.shard().agree().await.ok().map(|()| cut);
-        }
-        let agreed = self.shard().agreed_view().and_then(|it| it.groups.get(&self.id).cloned());
-        let agreed = agreed.filter(|it| !it.tenure.is_copy());
-        let size = |group: &Group| group.streams.get(&stream).map(|it| it.size());
-        if agreed.as_deref().and_then(size) < size(&cut.group) {
-            let (shard, id) = (self.shard().clone(), self.id);
-            self.replica().spawn(async move {
-                _ = shard.agree().await;
-                shard.state.hubs.get(&id).inspect(|hub| hub.committed(stream));
-            });
-        }
-        Some(Cut { group: agreed?, ..cut })
-    }
-
     /// The local view, while its tenure may sign what it holds: until it is erased, unless it stopped.
     fn signing(&self) -> Option<Cut> {
         self.glance().filter(|cut| {
@@ -137,11 +117,7 @@ impl LocalTenure {
 impl Publisher for LocalTenure {
     fn backfill(&self, stream: StreamId, user: PublicKey, from: u64) -> Backfill {
         let local = self.clone();
-        Box::pin(async move {
-            let cut = local.signing()?;
-            local.shard().agree().await.ok()?;
-            local.batch_for(&cut, (stream, user), from).await
-        })
+        Box::pin(async move { local.batch_for(&local.signing()?, (stream, user), from).await })
     }
 
     fn size(&self, stream: StreamId) -> u64 {
@@ -150,7 +126,7 @@ impl Publisher for LocalTenure {
 
     fn fill<'a>(&'a self, feed: &'a Arc<Feed>, wakes: &'a mut Wakes) -> BoxFuture<'a, bool> {
         Box::pin(async move {
-            let Some(cut) = self.agreed_for(feed.stream).await else { return false };
+            let Some(cut) = self.signing() else { return false };
             let Some(stream) = cut.group.streams.get(&feed.stream) else { return false };
             let mut tip = feed.tip.lock().replace(stream.tip().clone());
             let mut bytes = 0;

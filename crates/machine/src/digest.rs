@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use guildhall_protocol::{CommitId, Hash, Tag, Time, hash};
+use guildhall_protocol::{Hash, Tag, Time, hash};
 use imbl::OrdMap;
 use serde::Serialize;
 
@@ -114,26 +114,6 @@ impl Digest {
             self.sum.0.iter_mut().zip(row.0).for_each(|(sum, byte)| *sum ^= byte);
         }
         rows.len()
-    }
-}
-
-/// A stream's part in the sum of the heads.
-pub(crate) fn summand(head: CommitId) -> u64 {
-    u64::from_le_bytes(head.0.as_chunks().0[0])
-}
-
-impl View {
-    /// The XOR of this view's sum and that of `other`. A view's sum is the XOR of a part of each head that
-    /// its server may sign. It costs only the streams that differ.
-    pub fn heads_apart_from(&self, other: &Self) -> u64 {
-        let (none, mut sum) = (OrdMap::new(), 0);
-        for (_, one, other) in diff(&self.groups, &other.groups) {
-            let [one, other] = [one, other]
-                .map(|it| it.filter(|it| !it.tenure.is_copy()).map_or(&none, |it| &it.streams));
-            let streams = diff(one, other).flat_map(|(_, one, other)| one.into_iter().chain(other));
-            sum = streams.fold(sum, |sum, it| sum ^ summand(it.tip().previous()));
-        }
-        sum
     }
 }
 

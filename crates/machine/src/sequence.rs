@@ -22,7 +22,6 @@ use guildhall_protocol::{
 use self::homes::NamedHomes;
 pub use self::late_joins::LeaveMark;
 use super::ancestry::process_of;
-use super::digest::summand;
 use super::finality::{Finality, Sender};
 use super::format::{Rule, Rules};
 use super::group::RosterChange;
@@ -541,8 +540,6 @@ impl Sequencer<'_> {
             }
         };
         self.keep_marks(marks);
-        let former = if header.position == 0 { 0 } else { summand(header.previous) };
-        self.changes.heads ^= former ^ summand(self.group.streams[&id].tip().previous());
         self.note_run();
         if let Some(change) = change_of_link.flatten() {
             self.group.change_link(change, self.rules);

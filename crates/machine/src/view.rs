@@ -71,10 +71,6 @@ pub struct Changes {
     /// What the tenures' own commits take until they are stored, in copies too. No command's size
     /// shows that.
     pub authored_bytes: u64,
-    /// What the commits have changed of the [sum of the heads](View::heads_apart_from).
-    pub heads: u64,
-    /// What that was after each command.
-    pub steps: Vec<u64>,
     /// The whole view was replaced, so changes were missed.
     pub reset: bool,
 }

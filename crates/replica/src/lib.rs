@@ -20,7 +20,6 @@
 
 #![allow(missing_docs, reason = "a part of guildhall-server, which may change in any release")]
 
-mod agreement;
 mod allowances;
 mod arranging;
 pub mod backup;

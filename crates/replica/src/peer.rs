@@ -175,8 +175,6 @@ pub enum ReplicaRequest {
     Standing { log: u8 },
     /// The latest digests of the state of one log.
     Digests { log: u8 },
-    /// The sums of one log's heads, for as long as the call is open.
-    Sums { log: u8 },
     /// Tell the homes that follow the tenure which server is about to take the group.
     Announce { tenure: TenureId, successor: Signed<Card> },
     /// The room that replica `from` has, and a question about the answerer's.
@@ -245,7 +243,6 @@ pub enum PeerFrame {
     Found(Found),
     Parts(Vec<Option<Part>>),
     Digests(Digests),
-    Sums(Vec<u64>),
     Space(Reading),
     Memory(u64),
     /// A fragment has come, or a share is still being sent. The answer may follow.
@@ -437,16 +434,7 @@ pub fn call_replica(
     replica: usize,
     request: &ReplicaRequest,
 ) -> BoxStream<'static, PeerFrame> {
-    call_replica_on(host, config, (replica, Lane::Copy), request)
-}
-
-pub(crate) fn call_replica_on(
-    host: &Host,
-    config: &Config,
-    way: (usize, Lane),
-    request: &ReplicaRequest,
-) -> BoxStream<'static, PeerFrame> {
-    let call = begin_call_on(host, config, way, request);
+    let call = begin_call(host, config, replica, request);
     stream::iter(call).filter_map(|call| async { call.await.ok() }).flat_map(answers).boxed()
 }
 

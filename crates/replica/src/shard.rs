@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use guildhall_flow::{TIMEOUT_MIN, WAIT_LIMIT};
+use guildhall_flow::TIMEOUT_MIN;
 use guildhall_host::FailingDuty;
 use guildhall_log::{Log, Phase, Status, Unavailable};
 use guildhall_machine::{Command, LogTime, Misdated, Outcome, View};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::driver::Machine;
 use crate::shard_state::ShardState;
@@ -27,24 +27,6 @@ impl Shard {
     pub async fn confirmed_view(&self) -> Result<Arc<View>, Unavailable> {
         self.log.confirm().await?;
         Ok(self.view())
-    }
-
-    /// Whether the log goes on with no fellow.
-    fn is_alone(&self) -> bool {
-        self.log.committed_membership().is_quorum(|replica| replica == self.state.config.replica)
-    }
-
-    /// Returns once a fellow has had every head that is published now.
-    pub async fn agree(&self) -> Result<(), Unavailable> {
-        if self.state.agreement.is_level() || self.is_alone() {
-            return Ok(());
-        }
-        timeout(WAIT_LIMIT, self.state.agreement.until_level()).await.or(Err(Unavailable))
-    }
-
-    /// The latest view whose heads a fellow has had.
-    pub fn agreed_view(&self) -> Option<Arc<View>> {
-        if self.is_alone() { Some(self.view()) } else { self.state.agreement.latest(self.view()) }
     }
 
     /// Waits, however long it takes, until this replica could answer a read.

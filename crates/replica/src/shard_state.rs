@@ -17,7 +17,6 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
 use crate::Config;
-use crate::agreement::Agreement;
 use crate::checkpoints::Checkpoints;
 use crate::cuts::Cuts;
 use crate::disk::{Calls, Chores, Usage};
@@ -68,7 +67,6 @@ pub struct ShardState {
     pub(crate) fold_mark: FoldMark,
     pub(crate) start: crate::stop_marks::Start,
     pub comparison: Comparison,
-    pub agreement: Arc<Agreement>,
     pub(crate) cuts: Cuts,
     pub usage: Usage,
     pub authors: crate::quotas::Authors,
@@ -98,7 +96,7 @@ impl ShardState {
         archive: Archive,
         view: View,
     ) -> Self {
-        let (duties, view) = (Duties::default(), Arc::new(view));
+        let duties = Duties::default();
         let streams = view.groups.values().flat_map(|group| group.streams.values());
         streams.for_each(|stream| archive.report_holes(stream));
         Self {
@@ -110,8 +108,7 @@ impl ShardState {
             unsettled: Mutex::new(
                 view.groups.values().filter(|it| is_unsettled(it)).map(|it| it.id()).collect(),
             ),
-            agreement: Agreement::new(&view).into(),
-            views: watch::Sender::new(view),
+            views: watch::Sender::new(Arc::new(view)),
             phases: watch::Sender::new(()),
             untold: Mutex::default(),
             unreached_homes: Mutex::default(),
@@ -209,7 +206,6 @@ impl ShardState {
         let mut old = view;
         let footprint = self.footprint().after(&self.view(), &old);
         *self.footprint.lock() = footprint;
-        self.agreement.publish(&self.view(), &old, &changes.steps);
         self.views.send_modify(|view| {
             std::mem::swap(view, &mut old);
             wake_tails(&self.hubs, &self.fanout, view, &changes);

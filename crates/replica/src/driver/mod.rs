@@ -20,7 +20,6 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use self::deferred::Deferred;
-use crate::agreement::SUMS_KEPT;
 use crate::shard_state::ShardState;
 
 /// A checkpoint is due after about this much log, or four times the last one's states, if more.
@@ -93,10 +92,6 @@ impl Machine {
         }
         let outcome = self.undo.apply(&mut self.view, time, command, logged, &mut self.changes);
         self.deferred.prune(&self.view);
-        if self.changes.steps.len() == SUMS_KEPT {
-            self.changes.steps.drain(..SUMS_KEPT / 2);
-        }
-        self.changes.steps.push(self.changes.heads);
         Some(outcome)
     }
 

@@ -5,7 +5,6 @@ mod compare;
 mod missing;
 mod repair;
 mod retention;
-mod sums;
 mod sweep;
 
 use std::sync::Arc;
@@ -26,7 +25,6 @@ const ERASE_PAUSE: Duration = Duration::from_secs(20);
 
 pub fn start(replica: &Arc<Replica>, shard: &Shard) {
     replica.spawn(compare::compare(shard.clone()));
-    replica.spawn(sums::listen(shard.clone()));
     replica.spawn(apply_lag::watch(shard.clone()));
     replica.spawn(crate::discards::discard(shard.clone()));
     replica.spawn(crate::open::stamp_store(shard.clone()));
@@ -129,7 +127,6 @@ pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answe
         | ReplicaRequest::Fragment { .. }
         | ReplicaRequest::Checked { .. }
         | ReplicaRequest::Cut { .. }
-        | ReplicaRequest::Sums { .. }
         | ReplicaRequest::Vouch { .. }
         | ReplicaRequest::HasStarted
         | ReplicaRequest::HasInquired { .. }
