@@ -38,3 +38,8 @@ They cost a handshake only when one replica fails, and the second pair could be 
 ## The idle link is a bug
 
 Its 5 s more are the price of few pings, and no impossibility, so the promise no longer allows them. No fix was tried. The expected failure is `the_tails_of_a_group_that_was_quiet_are_going_again_in_five_seconds`.
+
+## The expected failure passes
+
+The slowest tail of a quiet group now takes under 5 s at all twelve moments of the cut, so that test is an ordinary one, and the one of 9 s is gone. Nobody set out to fix it, and the cause is not traced.
+With [agreed heads](../decisions/agreed-heads.md) built in it took over 5 s again, so the row stays.

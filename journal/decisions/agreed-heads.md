@@ -28,3 +28,4 @@ Each publication with a commit sends a small frame to each fellow. With one repl
 **Withdrawn.** It is commit `4cfa3ea2`, and was taken back the same day. With it two tests failed that pass without it, and neither was traced:
 `promises::thousands_of_circles_that_are_made_just_before_the_freeze_…`, where a replica did not serve within 60 s, and `false_waits::a_forged_word_…`, at 15.6 s against 15.
 It may only have moved their draws, and so have uncovered faults that are still there. Put it back, and trace both.
+Seed 18 of the simulation also failed at `b94e7ce0`, which has it: a tail stayed one commit short. Seeds 0 to 95 pass without it.

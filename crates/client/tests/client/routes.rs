@@ -113,12 +113,6 @@ fn slowest_tail_of_a_quiet_group() -> Duration {
 }
 
 #[test]
-fn the_tails_of_a_group_that_was_quiet_are_going_again_in_nine_seconds() {
-    assert!(slowest_tail_of_a_quiet_group() < seconds(9));
-}
-
-#[test]
-#[should_panic(expected = "K184: the tails waited for a ping")]
 fn the_tails_of_a_group_that_was_quiet_are_going_again_in_five_seconds() {
     assert!(slowest_tail_of_a_quiet_group() < seconds(5), "K184: the tails waited for a ping");
 }
