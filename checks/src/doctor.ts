@@ -126,9 +126,14 @@ export const DOCTORS: Record<RuleName, Doctor | Doctor[]> = {
   refusedIsNotSaved(facts) {
     some(only(facts, "write").find(({ receipt, deed }) => receipt && deed.kind === "Offer")).refusal = "Banned";
   },
-  refusalsAreTrue(facts) {
-    receipted(facts).refusal = "Misplaced";
-  },
+  refusalsAreTrue: [
+    (facts) => {
+      receipted(facts).refusal = "Misplaced";
+    },
+    function outdateALeaveThatIsLaterThanEveryJoin(facts) {
+      Object.assign(receipted(facts), { deed: { kind: "Leave", deadline: 2 ** 32 }, refusal: "WrongTurn" });
+    },
+  ],
   commitsAreAllowed(facts) {
     const slots = only(facts, "history").flatMap((history) => history.slots);
     some(slots.find(({ entry }) => entry?.deed.kind === "Kick")?.entry).author = stranger;

@@ -84,10 +84,16 @@ export function memberHabits(user: User, others: readonly string[], world: World
     await rename();
     await user.submit([kept]);
   };
+  const leaveBeforeKnocking = async () => {
+    const kept = await user.group.sign(world.group, { kind: "Leave" });
+    await user.join(world.link);
+    await user.submit([kept]);
+  };
   return [
     ...readingAndWriting(user, world, dice),
     [2, rename],
     [2, leaveLate],
+    [1, leaveBeforeKnocking],
     [10, async () => user.isFollowing || user.join(world.link)],
     [12, accept],
     [3, () => user.resume()],

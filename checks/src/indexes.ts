@@ -40,6 +40,8 @@ export function byIndex(facts: readonly Fact[]): Fact[] {
   };
   const ofLarge = only(facts, "moves").at(-1)?.jumps ?? [];
   return facts.map((fact): Fact => {
+    // A trunk counts in indexes already.
+    if (fact.kind === "loot") return fact;
     if (fact.kind !== "export")
       return convert(fact, fact.kind === "batch" || fact.kind === "moves" ? ofLarge : [], "") as Fact;
     const { runs, ...rest } = convert(fact, ofLarge, "") as typeof fact;

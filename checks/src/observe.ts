@@ -15,8 +15,12 @@ import { takesTurn } from "../../clients/typescript/src/rules/entry.js";
 import { FrameHeads } from "./frames.js";
 import { type Deed, marksIn, type Note, now, type Row, type Slot, type StreamValues } from "./record.js";
 
-export function deedOf({ content, annex: { turn } }: Addressed["entry"]): Deed {
-  return { ...deedOfContent(content), ...(turn === null || !takesTurn(content) ? {} : { turn }) };
+export function deedOf({ content, deadline, annex: { turn } }: Addressed["entry"]): Deed {
+  return {
+    ...deedOfContent(content),
+    ...(turn === null || !takesTurn(content) ? {} : { turn }),
+    ...(content.kind === "Leave" && { deadline }),
+  };
 }
 
 function deedOfContent(content: Content): Deed {

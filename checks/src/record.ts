@@ -2,6 +2,9 @@
 
 import { appendFileSync, readFileSync } from "node:fs";
 
+/** For so long after its signing an entry can land. */
+export const DEADLINE_S = 120;
+
 /** An entry's content, reduced to what the rules need. */
 export interface Deed {
   kind: string;
@@ -25,6 +28,8 @@ export interface Deed {
   name?: string;
   /** The author's turn, if the entry takes one. */
   turn?: number;
+  /** Of a leave. */
+  deadline?: number;
   /** Of the signing key that it certifies. */
   keyNumber?: number;
   retentionS?: number | null;
@@ -229,6 +234,8 @@ interface ReplayKinds {
 interface Kinds extends AppKinds, ReplayKinds, StandbyKinds, LossKinds, LargeKinds, EdgeKinds, DishonestKinds {
   /** With neither receipt nor refusal, the outcome is unknown. */
   write: Asked & { stream: string; salt: string | null; deed: Deed; receipt?: Place; refusal?: string };
+  /** A join by a link to these `streams`, whatever came of it. It was judged by `latestS`, in Unix time, if at all. */
+  knock: Asked & { streams: string[]; latestS: number };
   snapshot: Asked & { group: string; streams: StreamValues[] };
   page: Asked & { values: StreamValues; from: number; slots: Slot[] };
   refusedRead: Asked & { stream: string; refusal: string };

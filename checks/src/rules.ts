@@ -15,7 +15,7 @@ import {
   type Stream,
   TAKE_TURNS,
 } from "./model.js";
-import { type Fact, only, type Slot } from "./record.js";
+import { DEADLINE_S, type Fact, only, type Slot } from "./record.js";
 import { COPY_RULES, EDGE_RULES, SWITCH_RULES, UPGRADE_RULES } from "./rules-edges.js";
 import { LARGE_RULES } from "./rules-large.js";
 import { LIGHT_RULES } from "./rules-light.js";
@@ -47,6 +47,18 @@ function outsidersRefusal(fact: Fact<"write"> | Fact<"refusedRead">): string {
 function mayBeStranger(streams: Model["streams"], asked: { stream: string; user: string; start: number; end: number }) {
   const group = streams.get(streams.get(asked.stream)?.history.group ?? "");
   return group?.during(asked).some(({ roster }) => !roster.has(asked.user)) ?? true;
+}
+
+/** Whether a join found its author in the stream already, after they had signed this leave. */
+function mayBeOutdatedLeave(facts: readonly Fact[], stream: Stream, { user, deed, end }: Fact<"write">): boolean {
+  return only(facts, "knock").some(
+    (knock) =>
+      knock.user === user &&
+      knock.streams.includes(stream.history.stream) &&
+      knock.start < end &&
+      (deed.deadline ?? Infinity) <= knock.latestS + DEADLINE_S &&
+      stream.during({ start: knock.start, end }).some(({ roster }) => roster.has(user)),
+  );
 }
 
 /** The earliest time of the last offer to `user` that is known to have been saved `before` then, answered or not. */
@@ -147,6 +159,7 @@ const saved = {
           .some(outside)
       )
         reasons?.push(write.deed.kind === "Offer" ? "NoSuchTarget" : "InviteInvalid");
+      if (stream && mayBeOutdatedLeave(facts, stream, write)) reasons?.push("WrongTurn");
       const isTrue =
         write.refusal === "NotMember"
           ? mayBeStranger(streams, write)

@@ -21,7 +21,7 @@ import {
 } from "guildhall";
 import { confined } from "./network.js";
 import { deedOf, rowOf, slotOf, tapped, valuesOf } from "./observe.js";
-import { type Asked, type Note, now, type Row } from "./record.js";
+import { type Asked, DEADLINE_S, type Note, now, type Row } from "./record.js";
 
 export interface World {
   group: string;
@@ -203,8 +203,13 @@ export class User {
     const link = parseLink(pasted);
     const start = now();
     const isNew = this.group.chain === null;
+    const noteKnock = (withinS: number) => {
+      const [streams, latestS] = [link.invites.map(([stream]) => stream), Date.now() / 1000 + withinS];
+      this.world.note({ kind: "knock", ...this.since(start), streams, latestS });
+    };
     try {
       const session = await this.group.join(link, this.view);
+      noteKnock(0);
       for (const view of isNew ? session.snapshot.streams : []) {
         const positions = view.page.map(({ position }) => Number(position));
         if (!link.invites.some(([stream]) => stream === view.state.head.stream)) continue;
@@ -213,6 +218,7 @@ export class User {
       }
       this.follow(start, session);
     } catch (error) {
+      noteKnock(error instanceof Refused ? 0 : DEADLINE_S);
       if (!(error instanceof Refused)) throw error;
       // A join that was let in, and removed again before its snapshot.
       if (error.refusal === "NoAccess") return;

@@ -27,6 +27,8 @@ import { thinPrying } from "./thin-prying.js";
 /** These begin once those that are held to a time limit have ended, since they would take their cores. */
 const LATER = { ...FIELDS, ...RIVALS, rebuiltPast, thinPrying, keptHistory, strangers };
 const TIMED = ["stalls", "shellStalls", "stalledTails", "sulking", "greed"];
+/** A story that hangs is ended, so that the others are still judged. */
+const STORY_LIMIT_MS = 15 * 60_000;
 
 export const STORIES = {
   ...LYING_HOME,
@@ -49,10 +51,11 @@ export async function tellStories(root: string, record: string, seed: string, na
   const tell = async (story: StoryName) => {
     const began = now();
     const orders: Orders = { story, root, record, seed, keep: placeOf(keep), den: placeOf(den) };
-    await start("dishonest/story.ts", orders).ended.catch((error) =>
+    await start("dishonest/story.ts", orders, { timeout: STORY_LIMIT_MS }).ended.catch((error) =>
       note({ kind: "trouble", what: `${story}: ${error}` }),
     );
     note({ kind: "fault", what: story, start: began, end: now() });
+    console.log(`${story} took ${Math.round((now() - began) / 1000)} s.`);
   };
   const tellAll = (isTold: (name: string) => boolean) => Promise.all((names.filter(isTold) as StoryName[]).map(tell));
   await Promise.all([

@@ -130,6 +130,9 @@ async function keptOrder(stage: Stage): Promise<void> {
   // The source is the honest program, which would ask this home and so learn of its handoff.
   signal("SIGSTOP", home, keep);
   await rollBackAll(source.replicas);
+  // It waits for the home, which has filed its chain, until its operator says not to.
+  await must("server", "confirm", "silence", "--config", join(source.directory, "guildhall.toml"));
+  await founder.at(source.hint).seenBy(founder.key).snapshot();
   const atSource = new Spy(liar.mock, parseHint(source.hint).addresses[0] ?? "", group, []);
   const order = async (attempt: bigint | null) => {
     const operation = { kind: "HandOff", order: orderTo(lair.hint), target: parseHint(lair.hint), attempt } as const;
