@@ -21,7 +21,7 @@ async function race(context: TestContext, ...fates: [number, "connect" | "error"
   });
   const outcomes: (number | string)[] = [];
   firstToConnect(attempts, new AbortController().signal).then(
-    (winner) => outcomes.push(sockets.indexOf(winner)),
+    (winner) => outcomes.push(sockets.indexOf(winner.socket)),
     (error) => outcomes.push(error.message),
   );
   for (await new Promise(setImmediate); outcomes.length === 0; await new Promise(setImmediate))
@@ -44,6 +44,24 @@ test("a far address is not given up for the next", async (context) => {
 test("a dead address costs its head start, and one that refuses costs nothing", async (context) => {
   const raced = await race(context, [0, "hang"], [10, "error"], [80, "connect"]);
   assert.deepEqual(raced, { outcome: 2, atMs: 340, open: [false, false, true] });
+});
+
+test("a lone address is dialled again if it is silent, but not if it refuses", async (context) => {
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  const sockets: Socket[] = [];
+  const dial = () => firstToConnect([() => sockets[sockets.push(new Socket()) - 1] as Socket], context.signal);
+  const dialled = dial();
+  context.mock.timers.tick(150);
+  await new Promise(setImmediate);
+  assert.equal(sockets.length, 2);
+  sockets[1]?.emit("connect");
+  assert.equal((await dialled).socket, sockets[1]);
+  assert.ok(sockets[0]?.destroyed);
+
+  const refused = dial();
+  sockets[2]?.emit("error", new Error("refused"));
+  await assert.rejects(refused, /refused/);
+  assert.equal(sockets.length, 3);
 });
 
 test("addresses that all refuse fail with the first reason", async (context) => {

@@ -19,8 +19,10 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::Instant;
 
-use crate::connect::{Dial, Target};
+use crate::connect::Target;
 use crate::connection::{Body, Sender, Unsent, broken, refused};
+use crate::demand::Load;
+use crate::dial::Dial;
 use crate::gather::{EarlyStripes, Gathering};
 use crate::link::{Dialler, Kind, Link};
 use crate::path::Path;
@@ -40,6 +42,9 @@ pub struct NetOptions {
     pub allow_loopback: bool,
     /// The limit on each of connecting and the handshake. A slow path stretches it.
     pub connect_timeout: Duration,
+    /// The kernel sends a lost first packet again only after a second, so a lone address is dialled once
+    /// more after this long. If it was only far, that costs it a packet and no connection.
+    pub redial_after: Duration,
     /// Calls fail when the peer owes a sign of life and gives none for this long, pings
     /// notwithstanding. A slow path stretches it, and the history lane waits ten times as long
     /// for a peer whose host acknowledges.
@@ -73,6 +78,7 @@ impl NetOptions {
             allow_private_addresses: true,
             allow_loopback: false,
             connect_timeout: Duration::from_secs(10),
+            redial_after: Duration::from_millis(150),
             dead_after: Duration::from_secs(30),
             idle_after: Duration::from_secs(60),
             connections_max: 256,
@@ -170,11 +176,15 @@ impl Net for HttpNet {
     }
 
     fn warm(&self, server: ServerKey, address: &str, expected: Expected) {
+        let of_bytes = |bytes| Load { bytes, wide: 0.0 };
         let (lane, load) = match expected {
             Expected::Like(other) => (Lane::Live, self.0.load_of(other)),
-            Expected::CallsLike(other) => (Lane::Live, [self.0.load_of(other)[0], 0.0]),
-            Expected::BytesPerSecond(rate) => (Lane::Live, [rate as f64; 2]),
-            Expected::Requests(lane, rate) => (lane, [rate as f64, 0.0]),
+            Expected::CallsLike(other) => {
+                let load = self.0.load_of(other);
+                (Lane::Live, Load { bytes: [load.bytes[0], 0.0], ..load })
+            }
+            Expected::BytesPerSecond(rate) => (Lane::Live, of_bytes([rate as f64; 2])),
+            Expected::Requests(lane, rate) => (lane, of_bytes([rate as f64, 0.0])),
         };
         let target =
             Target { server, address: address.into(), lane, is_replica: false, is_brief: false };
@@ -268,6 +278,7 @@ impl Links {
         if route == Route::Client || lane == Lane::Log {
             return Ok(reply);
         }
+        link.upgrade().filter(|_| is_pooled && is_wide).inspect(Link::answered_wide);
         let backlog = head.headers.contains_key(BACKLOG).then(Instant::now);
         if let Some((since, link)) = was_queued.then_some(began).or(backlog).zip(link.upgrade()) {
             link.saw_backlog(Kind::Calls, since);
@@ -283,12 +294,15 @@ impl Links {
         Ok(reply.inspect_ok(count).boxed())
     }
 
-    fn load_of(&self, address: &str) -> [f64; 2] {
+    fn load_of(&self, address: &str) -> Load {
         let links = self.links.lock();
         let own =
             links.iter().filter(|(it, _)| *it.address == *address && it.lane != Lane::History);
         let loads = own.map(|(_, (link, _))| link.load());
-        loads.fold([0.0; 2], |sum, load| [sum[0] + load[0], sum[1] + load[1]])
+        loads.fold(Load::default(), |sum, load| Load {
+            bytes: [0, 1].map(|kind| sum.bytes[kind] + load.bytes[kind]),
+            wide: sum.wide + load.wide,
+        })
     }
 
     fn link(&self, target: &Target) -> Result<Arc<Link>, NetError> {

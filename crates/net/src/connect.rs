@@ -1,33 +1,29 @@
 //! Opens an outgoing connection.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, select_all};
 use guildhall_flow::WAIT_LIMIT;
 use guildhall_host::{Lane, NetError, Random, ServerKey, Stage, SystemRandom};
 use guildhall_protocol::Crowd;
 use h2::client::{Connection, SendRequest};
 use rustls::ClientConnection;
 use rustls::pki_types::ServerName;
-use tokio::net::TcpStream;
-use tokio::sync::{OwnedSemaphorePermit, watch};
-use tokio::time::{Duration, Instant, sleep, timeout};
+use tokio::sync::watch;
+use tokio::time::{Duration, Instant, timeout};
 
+use crate::dial::{Dialled, Place, dial_any};
 use crate::drive::{
     FRAME_BYTES_MAX, HEADER_BYTES_MAX, SERVER_CALLS_MAX, STREAM_ERRORS_MAX, reply_window_bytes,
 };
 use crate::gauge::Gauge;
 use crate::handshakes::{ANSWER_PREFIX, promise_after};
-use crate::listen::socket_for;
 use crate::mux::Driver;
 use crate::path::{Path, TIMEOUTS};
-use crate::resolver::{Found, HEAD_START};
+use crate::resolver::Found;
 use crate::session::{ByteStream, Session, SharedSession};
-use crate::tcp::{self, Descriptor};
 use crate::{Identity, NetOptions, REPLICA_PREFIX, SERVER_PREFIX, address, lane_name};
 
 /// The largest that HTTP/2 allows, so that unread replies leave room for the others.
@@ -37,37 +33,6 @@ const CONNECTION_WINDOW_BYTES: u32 = (1 << 31) - 1;
 const FRAME_BYTES_MIN: u32 = 16 << 10;
 /// Calls sent before the server has stated its limit. No server's is lower.
 const FIRST_CALLS_MAX: usize = 100;
-/// Of one name's addresses at once, by a server. Its users' shares of sockets count a name as one.
-const DIALS_MAX: usize = 3;
-
-/// Supplies the byte stream under TLS, for example to delay, throttle or count it.
-pub trait Dial: Send + Sync + 'static {
-    /// Connects to an address that is already resolved and allowed. See [`connect_tcp`].
-    fn dial(
-        &self,
-        address: SocketAddr,
-        lane: Lane,
-    ) -> BoxFuture<'static, io::Result<Box<dyn ByteStream>>>;
-
-    /// The task that runs a connection, which may be wrapped to run it elsewhere.
-    fn wrap(&self, connection: BoxFuture<'static, ()>) -> BoxFuture<'static, ()> {
-        connection
-    }
-}
-
-/// The connection that is made when there is no [`Dial`].
-pub async fn connect_tcp(address: SocketAddr) -> io::Result<TcpStream> {
-    connect_from(None, address).await
-}
-
-async fn connect_from(source: Option<IpAddr>, address: SocketAddr) -> io::Result<TcpStream> {
-    let socket = socket_for(address)?;
-    socket.set_nodelay(true)?;
-    if let Some(source) = source {
-        socket.bind(SocketAddr::new(source, 0))?;
-    }
-    socket.connect(address).await
-}
 
 /// What calls must have in common to share a connection.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -86,9 +51,6 @@ pub(crate) enum Framing {
     Http(SendRequest<Bytes>, Box<Connection<SharedSession>>),
     Thin(Driver),
 }
-
-/// A socket's place in [`NetOptions::sockets`]. Those to fellow replicas need none.
-type Place = Option<OwnedSemaphorePermit>;
 
 /// The path keeps the outcome, for the operator.
 pub(crate) async fn connect(
@@ -121,15 +83,13 @@ async fn open(
         options.resolver.find(name, is_replica).await.map_err(unreachable)?;
     let allow_private = options.allow_private_addresses || is_replica;
     let candidates = address::allowed(addresses, allow_private, options.allow_loopback)?;
-    let (began, dialling) =
-        (Instant::now(), dial_any(candidates, target.lane, is_replica, options));
+    let dialling = dial_any(candidates, (target, path.round_trip()), options);
     let dialled = timeout(path.limit(least), dialling).await;
     let dialled = dialled.unwrap_or_else(|_| Err(io::Error::other("timed out")));
     let stale =
         if is_stale { ", at its last known address: its name does not resolve now" } else { "" };
-    let (mut socket, descriptor, place) =
+    let Dialled { mut socket, descriptor, place, took: opened_in } =
         dialled.map_err(|error| unreachable(format_args!("{error}{stale}")))?;
-    let opened_in = began.elapsed();
     // Karn's rule: a first packet that was sent again may have waited out an outage, or only a very
     // long path. The handshake tells which.
     let is_doubtful = descriptor.is_some_and(|socket| socket.has_resent());
@@ -222,56 +182,6 @@ async fn shake_hands(
             "no handshake, so another program or replica may be there: {error}"
         ))
     })
-}
-
-async fn dial_any(
-    candidates: Vec<SocketAddr>,
-    lane: Lane,
-    is_replica: bool,
-    options: &NetOptions,
-) -> io::Result<(Box<dyn ByteStream>, Option<Descriptor>, Place)> {
-    let dial = async |address| {
-        let place = (!is_replica).then(|| options.sockets.clone().try_acquire_owned());
-        let place = place.transpose().map_err(|_| io::Error::other("too many open connections"))?;
-        if let Some(dial) = &options.dial {
-            return Ok((dial.dial(address, lane).await?, None, place));
-        }
-        let socket = connect_from(options.source_ip, address).await?;
-        if options.identity.is_some() && !is_replica {
-            tcp::keep_alive(&socket)?;
-            tcp::hold_backlog(&socket)?;
-            // A frozen peer's kernel would keep each connection that is given up, for it to answer.
-            socket.set_zero_linger()?;
-        }
-        if lane == Lane::Copy {
-            tcp::ask_for_bbr(&socket);
-        }
-        let descriptor = Some(Descriptor::of(&socket));
-        Ok((Box::new(socket) as Box<dyn ByteStream>, descriptor, place))
-    };
-    let is_limited = options.identity.is_some() && !is_replica;
-    let (mut attempts, mut candidates) = (Vec::new(), candidates.into_iter());
-    loop {
-        if let Some(address) = candidates.next() {
-            if is_limited && attempts.len() == DIALS_MAX {
-                // The first has all the time there is, since the server may only be far.
-                drop(attempts.remove(1));
-            }
-            attempts.push(Box::pin(dial(address)));
-        } else if attempts.is_empty() {
-            return Err(io::ErrorKind::AddrNotAvailable.into());
-        }
-        let more = candidates.len() > 0;
-        let (result, ended) = tokio::select! {
-            biased;
-            (result, ended, _) = select_all(&mut attempts) => (result, ended),
-            () = sleep(HEAD_START), if more => continue,
-        };
-        drop(attempts.remove(ended));
-        if result.is_ok() || (!more && attempts.is_empty()) {
-            return result;
-        }
-    }
 }
 
 fn unreachable(error: impl ToString) -> NetError {

@@ -84,9 +84,14 @@ impl Connection {
         *self.counts.stage.borrow() == Stage::Open
     }
 
-    /// Whether it could be opened.
-    pub async fn until_opened(&self) -> bool {
-        matches!(self.opened.clone().await, Ok(Ok(_)))
+    /// Ends once its round trip is known, or it has failed.
+    pub async fn until_connected(&self) {
+        let mut stages = self.stage();
+        tokio::select! {
+            biased;
+            _ = stages.wait_for(|stage| *stage != Stage::default()) => {}
+            _ = self.opened.clone() => {}
+        }
     }
 
     /// Ends once the peer's host has owed an acknowledgement for all of `patience`, and given no
@@ -227,6 +232,12 @@ impl Open {
         connection.counts.open.fetch_add(1, Relaxed);
         connection.counts.awaiting.fetch_add(1, Relaxed);
         Self { connection, is_awaiting: true }
+    }
+
+    /// For an early stripe, which mostly brings nothing, and so keeps no other call away.
+    pub fn spare(connection: Arc<Connection>) -> Self {
+        connection.counts.open.fetch_add(1, Relaxed);
+        Self { connection, is_awaiting: false }
     }
 
     /// Waits until the connection is open.

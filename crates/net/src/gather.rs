@@ -15,10 +15,9 @@ use tokio::time::Instant;
 
 use crate::connection::{Body, Connection, Open, broken};
 use crate::link::{Kind, Link};
-use crate::pieces::{EARLY, FRAME_BYTES_MAX, PIECES, Piece, STRIPE_PATH, draw_number};
-
-/// With the reply's own, three first windows: a snapshot with two whole screens, and room to spare.
-const EARLY_STRIPES_MAX: usize = 2;
+use crate::pieces::{
+    EARLY, EARLY_STRIPES_MAX, FRAME_BYTES_MAX, PIECES, Piece, STRIPE_PATH, draw_number,
+};
 
 /// One piece is taken from each stream, so a sender that is ahead is held by HTTP/2's windows.
 pub(crate) struct Inlet {
@@ -61,7 +60,7 @@ impl EarlyStripes {
         let mut inlets = Vec::new();
         for connection in self.connections {
             let headers = vec![(PIECES, self.name.clone()), (EARLY, HeaderValue::from_static("1"))];
-            let sent = send(Open::new(connection.clone()), headers).await;
+            let sent = send(Open::spare(connection.clone()), headers).await;
             inlets.push(Inlet::of_stripe(&connection, ready(sent)));
         }
         inlets

@@ -2,7 +2,7 @@
 //!
 //! One lost packet in a thousand holds a CUBIC connection of 80 ms to 0.7 MB/s, so between servers
 //! a link is a pool. It starts with one connection, doubles as [`Growth`] allows, and shrinks as
-//! further ones fall idle.
+//! further ones fall idle. On a long path it also grows with its wide calls.
 
 use std::sync::Arc;
 
@@ -18,7 +18,7 @@ use tokio::time::Instant;
 use crate::NetOptions;
 use crate::connect::Target;
 use crate::connection::{Connection, Open};
-use crate::demand::{Demand, MEMORY, warm_sizes};
+use crate::demand::{Demand, Load, MEMORY, size_for_wide, warm_sizes};
 use crate::gauge::Gauge;
 use crate::growth::{Backlog, Growth, crowded_below};
 use crate::mux::CALLS_MAX as USER_CALLS_MAX;
@@ -60,6 +60,8 @@ pub(crate) struct Link {
     pub crowd: Mutex<Option<Crowd>>,
     /// By [`Kind`].
     sets: Mutex<[Set; 2]>,
+    /// See [`Load::wide`].
+    wide: Mutex<Demand>,
     warmed: watch::Sender<()>,
     /// Held by the first of a user's calls that wait for a place.
     queue: tokio::sync::Mutex<()>,
@@ -67,8 +69,8 @@ pub(crate) struct Link {
 
 impl Link {
     pub fn new(dialler: Arc<Dialler>, target: Target, path: Path) -> Arc<Self> {
-        let (crowd, sets, warmed, queue) = Default::default();
-        Arc::new(Self { dialler, target, path, crowd, sets, warmed, queue })
+        let (crowd, sets, wide, warmed, queue) = Default::default();
+        Arc::new(Self { dialler, target, path, crowd, sets, wide, warmed, queue })
     }
 
     /// A place on the first connection.
@@ -191,21 +193,33 @@ impl Link {
         self.sets.lock()[kind as usize].demand.add(bytes, now.into_std());
     }
 
-    /// Recent bytes a second, for each [`Kind`].
-    pub fn load(&self) -> [f64; 2] {
+    /// A wide call's reply has begun.
+    pub fn answered_wide(self: &Arc<Self>) {
+        let (now, wide) = (Instant::now().into_std(), &mut *self.wide.lock());
+        let size = size_for_wide(wide.rate(now), self.path.shortest_round_trip());
+        wide.add(1, now);
+        self.grow(&mut self.sets.lock()[Kind::Calls as usize].connections, size);
+    }
+
+    pub fn load(&self) -> Load {
         let now = Instant::now().into_std();
-        self.sets.lock().each_ref().map(|set| set.demand.rate(now))
+        let wide = self.wide.lock().rate(now);
+        Load { bytes: self.sets.lock().each_ref().map(|set| set.demand.rate(now)), wide }
     }
 
     /// Grows to take over another link's `load`, and has open replies take the stripes. The first
-    /// connection shows how long the path is: a short one soon clears any backlog by itself.
-    pub fn warm(self: &Arc<Self>, load: [f64; 2]) {
+    /// connection shows how long the path is: a short one soon clears any backlog by itself. The others
+    /// do not wait for its handshake, or a far home would not have them by the switch.
+    pub fn warm(self: &Arc<Self>, load: Load) {
         let (first, link) = (self.first(), Arc::downgrade(self));
         tokio::spawn(async move {
-            first.connection.until_opened().await.then_some(())?;
-            let link = link.upgrade()?;
+            first.connection.until_connected().await;
+            let link = link.upgrade().filter(|it| it.stage().is_some())?;
             let round_trip = link.path.round_trip()?;
-            let sizes = warm_sizes(load, first.connection.gauge.first_window(), round_trip);
+            let [calls, stripes] =
+                warm_sizes(load.bytes, first.connection.gauge.first_window(), round_trip);
+            // Those of the pause come at once.
+            let sizes = [calls.max(size_for_wide(2.0 * load.wide, round_trip)), stripes];
             for (set, size) in link.sets.lock().iter_mut().zip(sizes) {
                 link.grow(&mut set.connections, size);
             }

@@ -64,14 +64,17 @@ fn bind_with(
         // Whether `[::]` also takes IPv4 is otherwise a setting of the host.
         rustix::net::sockopt::set_ipv6_v6only(&socket, false)?;
     }
-    // A connection that waits in the backlog inherits this when it arrives, not when it is taken.
-    socket.set_nodelay(true)?;
     socket.bind(address)?;
     Ok(Port(socket))
 }
 
-pub(crate) fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
-    if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
+/// A socket of the family of `address`, with the settings that every connection has.
+pub fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    // A connection that waits in a backlog inherits these when it arrives, not when it is taken.
+    socket.set_nodelay(true)?;
+    crate::tcp::resend_soon(&socket);
+    Ok(socket)
 }
 
 /// Raises this process's limit on open files as far as it may, and returns the limit in force.

@@ -22,6 +22,8 @@ pub(crate) const STRIPE_PATH: &str = "/v1/stripe";
 
 /// Connections for calls on one link, connections for its stripes, and stripes of one reply.
 pub(crate) const CONNECTIONS_MAX: usize = 16;
+/// With the reply's own, three first windows: a snapshot with two whole screens, and room to spare.
+pub(crate) const EARLY_STRIPES_MAX: usize = 2;
 /// A stripe that has carried nothing for so long ends, and so does a link's further connection.
 pub(crate) const LINGER: Duration = Duration::from_secs(20);
 

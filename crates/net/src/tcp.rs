@@ -55,6 +55,21 @@ mod linux {
     /// The kernel takes no more while so much is unsent.
     const UNSENT_BYTES_MAX: u32 = 16 << 10;
 
+    /// A little over the 40 ms for which receivers put off an acknowledgement.
+    const RESEND_MARGIN_US: libc::c_int = 50_000;
+    /// Linux has it from 6.15 on.
+    const TCP_RTO_MIN_US: libc::c_int = 45;
+
+    /// Nothing follows the last packet of a hello, a request or an answer, so only a timer finds it lost.
+    /// That otherwise waits at least 200 ms more than the round trip. A listener passes this on.
+    #[allow(unsafe_code)]
+    pub(crate) fn resend_soon(socket: &impl AsRawFd) {
+        let (margin, size) = (RESEND_MARGIN_US, size_of::<libc::c_int>() as libc::socklen_t);
+        let from = (&raw const margin).cast();
+        // SAFETY: the kernel reads `size` bytes, which `margin` has.
+        unsafe { libc::setsockopt(socket.as_raw_fd(), libc::SOL_TCP, TCP_RTO_MIN_US, from, size) };
+    }
+
     /// Names a socket that something else keeps open.
     #[derive(Clone, Copy, Debug)]
     pub(crate) struct Descriptor(RawFd);
@@ -188,4 +203,6 @@ mod elsewhere {
     }
 
     pub(crate) fn ask_for_bbr(_: &TcpStream) {}
+
+    pub(crate) fn resend_soon<T>(_: &T) {}
 }

@@ -1,4 +1,4 @@
-//! A name with many silent addresses takes few of a server's sockets. Nothing here opens one.
+//! Dialling addresses that are silent. Nothing here opens one.
 
 use std::io;
 use std::net::SocketAddr;
@@ -9,6 +9,7 @@ use futures::future::{BoxFuture, pending};
 use guildhall_host::{Call, Lane, Net, Route};
 use guildhall_net::{ByteStream, Dial, HttpNet, Identity, NetOptions, Resolver};
 use tokio::sync::Semaphore;
+use tokio::time::{Duration, Instant, sleep};
 
 const SOCKETS: usize = 64;
 
@@ -42,4 +43,30 @@ async fn each_address_of_a_name_is_tried_but_only_three_at_once() {
     let call = Call { server: [2; 32], address: name.into(), lane, route, body: "".into() };
     assert!(net.call(call).await.is_err());
     assert_eq!(*silent.1.lock().unwrap(), [1, 2, 3, 3, 3, 3, 3, 3]);
+}
+
+/// Loses the first packet of its first connection, and notes when each was dialled.
+#[derive(Default)]
+struct Lossy(Mutex<Vec<Instant>>);
+
+impl Dial for Lossy {
+    fn dial(&self, _: SocketAddr, _: Lane) -> BoxFuture<'static, io::Result<Box<dyn ByteStream>>> {
+        let mut dials = self.0.lock().unwrap();
+        dials.push(Instant::now());
+        let stream = Box::new(tokio::io::duplex(1).0) as Box<dyn ByteStream>;
+        let connected = sleep(Duration::from_millis(40)).map(|()| Ok(stream));
+        if dials.len() == 1 { pending().boxed() } else { connected.boxed() }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_address_that_is_silent_is_dialled_again_and_the_wait_is_not_taken_for_its_path() {
+    let (lossy, address) = (Arc::new(Lossy::default()), "127.0.0.1:1");
+    let net = HttpNet::new(NetOptions { dial: Some(lossy.clone()), ..NetOptions::user() });
+    let (lane, route) = (Lane::Live, Route::Client);
+    let call = Call { server: [2; 32], address: address.into(), lane, route, body: "".into() };
+    assert!(net.call(call).await.is_err());
+    let [first, second] = lossy.0.lock().unwrap()[..] else { panic!("it did not dial twice") };
+    assert_eq!(second - first, Duration::from_millis(150));
+    assert_eq!(net.round_trip(address), Some(Duration::from_millis(40)));
 }

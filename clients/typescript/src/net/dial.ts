@@ -8,8 +8,16 @@ import { connect, type Socket } from "node:net";
 
 /** The RFC's delay between attempts. */
 const HEAD_START_MS = 250;
+/** The kernel sends a lost first packet again only after a second, so a lone address is dialled once more. */
+const REDIAL_MS = 150;
 
-export async function dial(found: readonly LookupAddress[], port: number, signal: AbortSignal): Promise<Socket> {
+/** With the time from its own first packet on. */
+export interface Dialled {
+  readonly socket: Socket;
+  readonly tookMs: number;
+}
+
+export async function dial(found: readonly LookupAddress[], port: number, signal: AbortSignal): Promise<Dialled> {
   signal.throwIfAborted();
   // Families take turns, so that one which is broken costs a single head start.
   const turnOf = (it: LookupAddress) => found.filter(({ family }) => family === it.family).indexOf(it);
@@ -21,19 +29,23 @@ export async function dial(found: readonly LookupAddress[], port: number, signal
 }
 
 /** Starts each attempt once the one before has failed or had its head start, and keeps only the winner. */
-export async function firstToConnect(attempts: readonly (() => Socket)[], signal: AbortSignal): Promise<Socket> {
-  const sockets = new Map<Socket, Promise<Socket>>();
-  let winner: Socket | null = null;
+export async function firstToConnect(attempts: readonly (() => Socket)[], signal: AbortSignal): Promise<Dialled> {
+  const sockets = new Map<Socket, Promise<Dialled>>();
+  const isLone = attempts.length === 1;
+  let winner: Dialled | null = null;
   let timer: NodeJS.Timeout | undefined;
   try {
-    for (const attempt of attempts) {
-      const socket = attempt();
-      const connected = once(socket, "connect", { signal }).then(() => socket);
+    for (const attempt of isLone ? [...attempts, ...attempts] : attempts) {
+      const [socket, began] = [attempt(), performance.now()];
+      const connected = once(socket, "connect", { signal }).then(() => ({ socket, tookMs: performance.now() - began }));
       sockets.set(socket, connected);
-      const turnOver = new Promise<null>((resolve) => {
+      const turnOver = new Promise<null>((resolve, reject) => {
         clearTimeout(timer);
-        timer = setTimeout(resolve, HEAD_START_MS, null);
-        connected.catch(() => resolve(null));
+        // A process that has not run first takes in what has come meanwhile.
+        timer = isLone
+          ? setTimeout(() => setImmediate(resolve, null), REDIAL_MS)
+          : setTimeout(resolve, HEAD_START_MS, null);
+        connected.catch((error) => (isLone && sockets.size === 1 ? reject(error) : resolve(null)));
       });
       winner = await Promise.race([turnOver, Promise.any(sockets.values()).catch(() => null)]);
       if (winner || signal.aborted) break;
@@ -44,6 +56,6 @@ export async function firstToConnect(attempts: readonly (() => Socket)[], signal
     throw error instanceof AggregateError ? error.errors[0] : error;
   } finally {
     clearTimeout(timer);
-    for (const socket of sockets.keys()) if (socket !== winner) socket.destroy();
+    for (const socket of sockets.keys()) if (socket !== winner?.socket) socket.destroy();
   }
 }

@@ -141,12 +141,12 @@ async function connect({ server, address, lane, mark, connected }: Call, closing
   if (!target) throw new Error("the address is not host:port");
   // The system's resolver has limits of its own. It takes 5 s to pass over a name server that is down.
   const found = await lookup(target.host, { all: true });
-  const [{ signal }, servername, began] = [closing, `${mark ? `${mark()}.` : ""}${lane}.invalid`, performance.now()];
+  const [{ signal }, servername] = [closing, `${mark ? `${mark()}.` : ""}${lane}.invalid`];
   const limit = setInterval(() => line.until() > performance.now() || closing.abort(), CONNECT_LIMIT_MS);
   try {
-    const plain = await dial(found, target.port, signal);
+    const { socket: plain, tookMs } = await dial(found, target.port, signal);
     line.socket = plain;
-    connected?.(performance.now() - began);
+    connected?.(tookMs);
     // The pin below takes the place of a certificate authority. TLS still proves that the server has the key.
     const socket = tls.connect({
       socket: plain,

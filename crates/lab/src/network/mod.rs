@@ -20,7 +20,7 @@ use guildhall_net::{ByteStream, Dial};
 use rand::Rng;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep};
 use tokio_util::io::InspectReader;
@@ -269,8 +269,7 @@ async fn connect(address: SocketAddr, wire: &Wire, slow: bool) -> io::Result<Tcp
     if !wire.delay.is_zero() {
         sleep(wire.delay * 2).await;
     }
-    let socket = TcpSocket::new_v4()?;
-    socket.set_nodelay(true)?;
+    let socket = guildhall_net::socket_for(address)?;
     // Users have machines of their own. Here their closed connections would use up the ports.
     // A server resets its connections to other servers, and a relay passes that on.
     if wire.from.is_none_or(|from| wire.to.is_none_or(|to| to.server != from.server)) {

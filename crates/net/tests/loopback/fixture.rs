@@ -201,7 +201,9 @@ pub struct Traffic {
 
 impl Tap {
     pub fn net(&self, options: NetOptions) -> HttpNet {
-        HttpNet::new(NetOptions { dial: Some(Arc::new(self.clone())), ..options })
+        // A starved machine must not add to the dials that are counted.
+        let redial_after = Duration::from_secs(3600);
+        HttpNet::new(NetOptions { dial: Some(Arc::new(self.clone())), redial_after, ..options })
     }
 
     pub fn dialled(&self) -> usize {

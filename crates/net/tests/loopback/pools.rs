@@ -158,6 +158,17 @@ async fn fetch_wide(net: &HttpNet, call: Call) -> Vec<u8> {
 }
 
 #[tokio::test]
+async fn wide_calls_on_a_long_path_earn_connections_without_a_backlog() {
+    let connect_time = Duration::from_millis(80);
+    let tap = Tap(Arc::new(Traffic { connect_time, ..Traffic::default() }));
+    let (server, net) = (Server::start(Limits::default()), tap.net(peer([2; 32])));
+    join_all((0..20).map(|_| fetch(&net, trunk(&server, "short")))).await;
+    assert_eq!(tap.dialled(), 1);
+    join_all((0..20).map(|_| fetch_wide(&net, trunk(&server, "short")))).await;
+    until(|| tap.dialled() >= 3).await;
+}
+
+#[tokio::test]
 async fn a_wide_reply_takes_two_more_connections_that_it_has_not_had_to_ask_for() {
     let connect_time = Duration::from_millis(80);
     let tap = Tap(Arc::new(Traffic { connect_time, ..Traffic::default() }));
