@@ -47,6 +47,7 @@ mod snapshot;
 mod stapling;
 mod start_wait;
 mod submit;
+mod summaries;
 mod trunks;
 mod under_way;
 #[cfg(test)]

@@ -88,6 +88,7 @@ impl LocalTenure {
             admission.check(&[Load::Tails(user)])?;
         }
         let (group, reader) = (self.id.group, Reader { user, relay });
+        let expected = open.tail.and(relay).map(|home| self.replica().trunks.expect_tail(home));
         let (cut, written) = self.commit(recent, joins).await?;
         self.check_reader(&cut, &ask.value)?;
         cut.check_asker(&ask.value, relay).map_err(|refusal| cut.refuse(claim.digest, refusal))?;
@@ -106,6 +107,7 @@ impl LocalTenure {
         }
 
         let heads: Vec<_> = grants.iter().map(Grant::head).collect();
+        expected.into_iter().for_each(|tail| tail.begins_at(&heads));
         let settings = Vec::from_iter(grants.iter().map(Grant::settings_digest));
         let returns = Vec::from_iter(grants.iter().filter_map(Grant::earlier_stay));
         let returns = (!returns.is_empty()).then_some(Verdict::Returns(returns));
@@ -164,46 +166,6 @@ impl LocalTenure {
         let (reader, next_hub) = ((user, self.id.number), self.next_hub.clone());
         let tail = Tail::frames(move || self.hub(), next_hub, reader, heads, modes);
         Ok(snapshot.chain(ticket.keep_with(tail)).boxed())
-    }
-
-    /// One small statement: the heads of the user's streams for a spot check, a link's homes, or a preview.
-    pub async fn summary(self, ask: Signed<Ask>, relay: Option<PublicKey>) -> Answer {
-        let _ticket = self.replica().admission.admit(vec![Load::Replica])?;
-        let (user, cut) = (ask.value.user, self.current().await?);
-        let claims = ask.claims();
-        let claim = claims[0];
-        let authentic = self.replica().signatures.all_hold(self.id.group, claims).await;
-        self.check_ask(&cut, &ask, claim.digest, authentic).await?;
-        cut.check_asker(&ask.value, relay).map_err(|refusal| cut.refuse(claim.digest, refusal))?;
-        if ask.value.operation == Operation::Homes {
-            cut.group.member(&user).ok_or_else(|| cut.refuse(claim.digest, Refusal::NoAccess))?;
-            let (homes, last) = (
-                cut.group.hints_for_link(self.replica().config.key.public()),
-                cut.group.tenure.chain.last(),
-            );
-            return Err(cut.verdict(claim.digest, Verdict::Homes { homes, last }));
-        }
-        if let Operation::Preview(admission) = ask.value.operation {
-            let claims = vec![admission.claim((self.id.group, self.id.group.stream(), user))];
-            let is_signed = self.replica().signatures.all_hold(self.id.group, claims).await;
-            let wide = cut.group.group_wide().filter(|_| is_signed).ok_or(Refusal::InviteInvalid);
-            let preview = wide.and_then(|it| it.preview((user, admission), cut.time));
-            let preview = preview.map_err(|refusal| cut.refuse(claim.digest, refusal))?;
-            let invite =
-                wide.ok().and_then(|it| it.state().live_invite(&admission.invite, cut.time));
-            let mut lasts = invite.map(|it| it.expires).into_iter().chain(admission.pass);
-            lasts.try_for_each(|last| self.check_unexpired(&cut, last))?;
-            let (heads, verdict) = (vec![preview.header.head()], Verdict::Preview(preview.into()));
-            let statement = cut.sign(Some(claim.digest), heads, vec![verdict]);
-            return Ok(one(self.stapled(Frame::Verdicts(statement).to_bytes())));
-        }
-        let grants = cut.grants_with(user, &ask.value.operation.channels());
-        let heads = Vec::from_iter(grants.iter().map(Grant::head));
-        let statement = match ask.value.operation.holds(&heads) {
-            true => cut.sign(Some(claim.digest), Vec::new(), vec![Verdict::Current]),
-            false => cut.sign(Some(claim.digest), heads, Vec::new()),
-        };
-        Ok(one(self.stapled(Frame::Verdicts(statement).to_bytes())))
     }
 
     /// A page or a listing. Runs on the history lane's threads, and may block there.

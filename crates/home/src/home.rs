@@ -13,6 +13,7 @@ use guildhall_tail::NextHub;
 use parking_lot::Mutex;
 
 use crate::base::Base;
+use crate::checks::Checks;
 use crate::trunk_shares::TrunkShares;
 use crate::upstreams::Upstreams;
 use crate::{Directory, Place};
@@ -49,6 +50,7 @@ pub struct Home {
     pub(crate) sibling_dials: Scheduler<PublicKey>,
     /// How many groups each user has been the first to look up here, since the start.
     pub(crate) introduced: Mutex<BTreeMap<PublicKey, u32>>,
+    pub(crate) checks: Arc<Checks>,
     pub(crate) trunk_shares: TrunkShares,
     pub(crate) upstreams: Arc<Upstreams>,
 }
@@ -72,6 +74,7 @@ impl Home {
         let base = Arc::new(Base { serving, place, directory: Box::new(directory) });
         let upstreams = Upstreams::start(base.clone());
         let trunk_shares = TrunkShares::new(base.clone(), upstreams.clone());
+        let checks = Checks::new(base.serving.clone());
         let (asking, introduced) = Default::default();
         let (dials, sibling_dials) = dials(&base);
         Arc::new(Self {
@@ -81,6 +84,7 @@ impl Home {
             local,
             asking,
             introduced,
+            checks,
             trunk_shares,
             upstreams,
         })

@@ -9,6 +9,7 @@
 //! | `caller` | Which of its users is calling |
 //! | `lookup`, `inquiry` | Finds a group's chain |
 //! | `proxy` | Carries a request to the authority |
+//! | `checks` | Gathers spot checks, to carry many at once |
 //! | `upstreams` | The authorities that this replica has a trunk to, which groups cross each, and what it keeps of them |
 //! | `upstream`, `credit` | One authority: a handle on the trunk's task, and how many requests may be under way |
 //! | `outage` | Finds out why an authority is out of reach |
@@ -18,6 +19,7 @@
 
 mod base;
 mod caller;
+mod checks;
 mod credit;
 mod directory;
 mod home;

@@ -270,10 +270,16 @@ impl Home {
     async fn forward(
         self: &Arc<Self>,
         (id, record): (TenureId, Hash),
-        upstream: &Upstream,
+        upstream: &Arc<Upstream>,
         (user, deadline): (PublicKey, Option<Instant>),
         passed: Arc<Passed>,
     ) -> Answer {
+        let unless_end = |answer: Answered| {
+            let frame = &answer.frame;
+            let is_end = Frame::is_chain(frame) || Frame::problem(frame).is_some();
+            let version = self.base.serving.versions.check_answer(upstream.authority(), frame);
+            if version.is_err() || is_end { Err(Reply(answer.frame)) } else { Ok(answer) }
+        };
         let pass = async |class, held| {
             let time_left = deadline.map(|it| it.duration_since(Instant::now()).as_millis() as u32);
             let is_named = passed.request.names_home(self.base.server());
@@ -285,14 +291,18 @@ impl Home {
                 held,
                 opening: None,
                 card: is_named.then(|| Box::new(self.base.directory.card())),
+                more: Vec::new(),
             };
-            let answer = self.upstreams.call(upstream, class, &up).await?;
-            let frame = &answer.frame;
-            let is_end = Frame::is_chain(frame) || Frame::problem(frame).is_some();
-            let version = self.base.serving.versions.check_answer(upstream.authority(), frame);
-            if version.is_err() || is_end { Err(Reply(answer.frame)) } else { Ok(answer) }
+            unless_end(self.upstreams.call(upstream, class, &up).await?)
         };
         let respond = |answer: Answered| one(answer.frame);
+        if let Some(deadline) = deadline
+            && passed.is_check((id.group, id.number), self.base.server())
+        {
+            let to = ((id, record), upstream);
+            let frame = self.checks.pass(to, (user, deadline), passed.clone()).await?;
+            return unless_end(frame.into()).map(respond);
+        }
         let Request::Ask(Signed { value: ask, .. }) = &passed.request else {
             return pass(Class::Write(user), None).await.map(respond);
         };

@@ -116,6 +116,12 @@ impl Frame {
         bytes.into()
     }
 
+    /// Whether `prefixed` has just the length that it states.
+    pub fn is_whole(prefixed: &[u8]) -> bool {
+        let parts = prefixed.split_first_chunk();
+        parts.is_some_and(|(size, rest)| u32::from_le_bytes(*size) as usize == rest.len())
+    }
+
     /// Whether a frame with its prefix is a [`Frame::Chain`], without decoding it.
     pub fn is_chain(prefixed: &[u8]) -> bool {
         prefixed.get(4) == Some(&CHAIN_TAG)

@@ -49,6 +49,7 @@ impl State {
         self.age(Instant::now());
         let serves = |batch: &&Arc<Batch>| {
             (batch.start..batch.end).contains(&from)
+                && batch.can_start_at(from)
                 && batch.tenure() >= need.tenure
                 && (need.is_light || batch.is_whole())
         };

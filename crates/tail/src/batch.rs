@@ -125,7 +125,7 @@ impl Batch {
         Some(Arc::new(Self { outline: Arc::new(outline).into(), ..batch }))
     }
 
-    /// The same, with only the ids of what light readers skip.
+    /// The same, without the slots of what light readers skip.
     pub(crate) fn thinned(&self) -> Self {
         let thin = |run: &Run| {
             let kept = run.slots.as_ref().filter(|_| run.kind > Kind::Other);
@@ -147,6 +147,18 @@ impl Batch {
     pub(crate) fn outline(&self) -> &Arc<Outline> {
         let link = || Outline::link(&mut self.tip.clone(), &self.runs, &[], &self.ids);
         self.outline.get_or_init(|| Arc::new(link().expect("a batch's slots link")))
+    }
+
+    /// About what that takes.
+    pub(crate) fn outline_bytes(&self) -> usize {
+        Outline::size_bytes(&self.runs, self.outline.get().map(|it| &**it))
+    }
+
+    /// Whether a reader can start at `position`, which is not past its end. That takes the id before it.
+    pub(crate) fn can_start_at(&self, position: u64) -> bool {
+        position <= self.start
+            || self.is_whole()
+            || self.outline().smallest(position).is_some_and(|node| node.level == 0)
     }
 
     /// Its signed head.

@@ -22,10 +22,10 @@ use crate::ring::Ring;
 use crate::stretch::{Audience, Stretch};
 use crate::waiters::Waiters;
 
-/// A signed head costs a trunk as much as seven ids, so joins gather for this long, or until there
-/// are so many. More at once, to every home, would queue on the authority's link.
+/// Joins gather for this long, or until there are so many. A busy home is sent the id of each, and
+/// more would not fit a connection's first window.
 pub(crate) const TRUNK_HOLD: Duration = Duration::from_millis(1500);
-const TRUNK_HELD_MAX: u64 = 128;
+const TRUNK_HELD_MAX: u64 = 384;
 /// How much longer a light tail's head may lag. A spot check allows it 10 s in all, and the ring keeps 8.
 pub(crate) const HOLD: Duration = Duration::from_millis(3500);
 /// Readers that wait their turn fall behind alike, so a few stretches serve them all.
@@ -339,7 +339,7 @@ impl Feed {
         let ring = self.ring.read();
         let (start, mut batches) = (ring.start().unwrap_or(self.end()), ring.after(position));
         let first = batches.next().filter(|_| start <= position).ok_or(start)?;
-        if !audience.can_use(first) {
+        if !audience.can_use(first, position) {
             return Err(first.end);
         }
         let mut end = first.end;

@@ -8,6 +8,7 @@
 mod backfills;
 mod batch;
 mod cursor;
+mod cuts;
 mod fanout;
 mod feed;
 mod hub;
@@ -29,6 +30,7 @@ mod waiters;
 
 pub use backfills::Backfill;
 pub use batch::{BATCH_BYTES_MAX, Batch};
+pub use cuts::ExpectedTail;
 pub use fanout::Fanout;
 pub use feed::{Feed, Wakes};
 pub use hub::{FeedGuard, Hub};

@@ -10,7 +10,6 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::Batch;
-use crate::outline::Outline;
 use crate::run::Kind;
 
 /// A reader further behind than this is served by a backfill.
@@ -67,7 +66,7 @@ impl Ring {
             self.thinned += 1;
         }
         let size = slot_bytes(&batch, |kind| kind > Kind::Other)
-            + Outline::size_bytes(&batch.runs)
+            + batch.outline_bytes()
             + size_of_val(&batch.warrants[..]);
         if batch.runs.iter().any(|run| run.kind == Kind::Other) {
             self.joins_end = batch.end;

@@ -13,7 +13,8 @@ use guildhall_protocol::{
 };
 use guildhall_trunk::Skipped;
 
-use crate::outline::with_unknown_maps;
+use crate::cuts::Cuts;
+use crate::outline::{Outline, with_unknown_maps};
 use crate::run::{Kind, Run};
 use crate::{BATCH_BYTES_MAX, Batch};
 
@@ -42,9 +43,9 @@ impl Audience {
         }
     }
 
-    /// A trunk passes on what there is, and full tails behind it fetch the rest.
-    pub fn can_use(self, batch: &Batch) -> bool {
-        self != Self::Tail(TailMode::Full) || batch.is_whole()
+    /// From `position` on. A trunk passes on what there is, and full tails behind it fetch the rest.
+    pub fn can_use(self, batch: &Batch, position: u64) -> bool {
+        (self != Self::Tail(TailMode::Full) || batch.is_whole()) && batch.can_start_at(position)
     }
 
     /// How many slots of `run` it is sent, and about how many bytes for the whole of it.
@@ -67,7 +68,8 @@ pub(crate) struct Stretch {
     /// Each ends after the one before it, and may start within that.
     batches: Vec<Arc<Batch>>,
     for_tails: OnceLock<Bytes>,
-    for_trunks: OnceLock<guildhall_trunk::Batch>,
+    /// With no [cut](Cuts), and with all.
+    for_trunks: [OnceLock<guildhall_trunk::Batch>; 2],
 }
 
 /// What the stretch has of a run, and that run's batch and index.
@@ -94,7 +96,7 @@ fn summary(pieces: &[Piece]) -> (u64, Header, Vec<RootChange>) {
 impl Batch {
     /// The answer to a home's backfill.
     pub fn for_trunk(self: &Arc<Self>, is_light: bool) -> guildhall_trunk::Batch {
-        Stretch::new(self.start, self, [], Audience::Trunk { is_light }).for_trunk(true)
+        Stretch::new(self.start, self, [], Audience::Trunk { is_light }).for_trunk(true, &Cuts::All)
     }
 }
 
@@ -107,18 +109,19 @@ impl Stretch {
         later: impl IntoIterator<Item = &'a Arc<Batch>>,
         audience: Audience,
     ) -> Self {
-        let (mut batches, mut slots, mut bytes) = (Vec::new(), 0, 0);
+        let (mut batches, mut slots, mut bytes, mut end) = (Vec::new(), 0, 0, start);
         for batch in [first].into_iter().chain(later) {
             for weight in batch.runs.iter().map(|run| audience.weigh(run)) {
                 (slots, bytes) = (slots + weight.0, bytes + weight.1);
             }
             bytes += size_of_val(&batch.warrants[..]);
             let fits = slots <= PAGE_SLOTS_MAX.into() && bytes <= BATCH_BYTES_MAX;
-            let joins = fits && batch.tenure() == first.tenure() && audience.can_use(batch);
+            let joins = fits && batch.tenure() == first.tenure() && audience.can_use(batch, end);
             if !joins && !batches.is_empty() {
                 break;
             }
             batches.push(batch.clone());
+            end = batch.end;
             // The home may have no other reader.
             if matches!(audience, Audience::Trunk { .. }) && !batch.removals.is_empty() {
                 break;
@@ -126,7 +129,7 @@ impl Stretch {
         }
         let removals = batches.iter().flat_map(|batch| &batch.removals);
         let removals = removals.copied().filter(|(_, position)| *position >= start).collect();
-        let (end, (for_tails, for_trunks)) = (batches[batches.len() - 1].end, Default::default());
+        let (for_tails, for_trunks) = Default::default();
         Self { start, end, audience, removals, batches, for_tails, for_trunks }
     }
 
@@ -158,8 +161,31 @@ impl Stretch {
         pieces
     }
 
+    /// That of the batch in which subtrees end at `end`.
+    fn outline(&self, end: u64) -> &Outline {
+        self.batches[self.batches.partition_point(|it| it.end < end)].outline()
+    }
+
     fn node(&self, node: Node) -> Hash {
-        self.batches[self.batches.partition_point(|it| it.end < node.end())].outline().node(node)
+        self.outline(node.end()).node(node)
+    }
+
+    /// Subtrees that make up `start..end`, with an id for the last and at each of `cuts`.
+    fn subtrees(&self, Positions { mut start, end }: Positions, cuts: &Cuts) -> Vec<Node> {
+        let mut nodes = Vec::new();
+        let Cuts::At(heads) = cuts else {
+            let before = |end| (start < end).then(|| self.outline(end).smallest(end))?;
+            nodes.extend(std::iter::successors(before(end), |node| before(node.start)));
+            nodes.reverse();
+            return nodes;
+        };
+        for head in heads.iter().copied().chain(end.checked_sub(1)) {
+            if (start..end).contains(&head) {
+                nodes.extend(tree::cover(start, head).chain([Node { level: 0, start: head }]));
+                start = head + 1;
+            }
+        }
+        nodes
     }
 
     fn warrants_of<'a>(&self, slots: impl IntoIterator<Item = &'a Slots>) -> Vec<Entry> {
@@ -218,12 +244,20 @@ impl Stretch {
         }
     }
 
-    pub fn for_trunk(&self, with_opening: bool) -> guildhall_trunk::Batch {
+    /// Only the stream's authority can choose where the `cuts` are.
+    pub fn for_trunk(&self, with_opening: bool, cuts: &Cuts) -> guildhall_trunk::Batch {
         let opening = with_opening.then(|| Box::new(self.opening().expect("a batch links")));
-        guildhall_trunk::Batch { opening, ..self.for_trunks.get_or_init(|| self.relayed()).clone() }
+        let shared =
+            |index: usize| self.for_trunks[index].get_or_init(|| self.relayed(cuts)).clone();
+        let batch = match cuts {
+            Cuts::At(heads) if heads.is_empty() => shared(0),
+            Cuts::At(_) => self.relayed(cuts),
+            Cuts::All => shared(1),
+        };
+        guildhall_trunk::Batch { opening, ..batch }
     }
 
-    fn relayed(&self) -> guildhall_trunk::Batch {
+    fn relayed(&self, cuts: &Cuts) -> guildhall_trunk::Batch {
         let is_sent = |(run, ..): &Piece| self.audience.gets(run.kind) && run.slots.is_some();
         let (pieces, mut sent, mut skipped) = (self.pieces(), Vec::new(), Vec::new());
         for alike in pieces.chunk_by(|left, right| is_sent(left) == is_sent(right)) {
@@ -232,12 +266,8 @@ impl Stretch {
                 continue;
             }
             let (start, header, changes) = summary(alike);
-            let ids = (start..header.position).map(|start| self.node(Node { level: 0, start }).0);
-            skipped.push(Skipped::new(
-                Vec::from_iter(ids).into_flattened().into(),
-                &header,
-                changes,
-            ));
+            let before = self.subtrees(start..header.position, cuts).into_iter();
+            skipped.push(Skipped::new(before.map(|it| (it, self.node(it))), &header, changes));
         }
         let slots = concat(sent);
         guildhall_trunk::Batch {

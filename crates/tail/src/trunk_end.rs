@@ -9,6 +9,7 @@ use std::sync::Arc;
 use guildhall_protocol::{Card, GroupId, Head, Positions, PublicKey, Signed, StreamId, encode};
 use guildhall_trunk::{CHANGES_MAX, Change, End, Ending, FLUSH_BYTES, Section};
 
+use crate::cuts::Beginnings;
 use crate::listener::Waker;
 use crate::trunk_group::{Gathered, TrunkGroup};
 use crate::{Backfill, Batch, Hub};
@@ -63,6 +64,7 @@ pub(crate) struct TrunkEnd {
     /// server, which may have all.
     home: Option<PublicKey>,
     waker: Arc<Waker>,
+    beginnings: Beginnings,
     groups: BTreeMap<Tenure, TrunkGroup>,
     /// Groups whose hub is being found. One that is slow to find holds up no other.
     waiting: BTreeMap<Tenure, Vec<Input>>,
@@ -82,13 +84,14 @@ pub(crate) struct TrunkEnd {
 }
 
 impl TrunkEnd {
-    pub fn new(home: Option<PublicKey>, waker: Arc<Waker>) -> Self {
+    pub fn new(home: Option<PublicKey>, waker: Arc<Waker>, beginnings: Beginnings) -> Self {
         let (groups, waiting, lookups, lapsed, ended, notices, serial, unflushed, draft) =
             Default::default();
         let turn = (GroupId::ZERO, 0);
         Self {
             home,
             waker,
+            beginnings,
             groups,
             waiting,
             lookups,
@@ -202,7 +205,8 @@ impl TrunkEnd {
             // A home states everything again on its next trunk, and its tails notice nothing.
             Ok(_) if has_lapsed => self.ended.push((tenure, Ending::Replica)),
             Ok(hub) => {
-                let mut group = TrunkGroup::new(hub, self.waker.clone(), self.home);
+                let mut group =
+                    TrunkGroup::new(hub, self.waker.clone(), self.home, self.beginnings.clone());
                 inputs.into_iter().for_each(|input| _ = input.apply(&mut group));
                 self.groups.insert(tenure, group);
             }

@@ -13,6 +13,7 @@ use guildhall_trunk::{CHANGES_MAX, Dictionary, Down, End, Ending, Held};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use crate::cuts::{Beginnings, ExpectedTail};
 use crate::listener::Waker;
 use crate::trunk_end::{Changes, Flush, Tenure, TrunkEnd};
 use crate::{Fanout, Hub, Wakes};
@@ -46,6 +47,7 @@ struct Trunk {
     end: Mutex<Option<TrunkEnd>>,
     /// Is woken when a flush is due.
     waker: Arc<Waker>,
+    beginnings: Beginnings,
     /// The end has had an input, or is closed.
     input: Notify,
     /// A flush has been gathered, or never will be.
@@ -77,9 +79,10 @@ impl Trunks {
         fanout: Arc<Fanout>,
     ) -> BoxStream<'static, Down> {
         let waker = Arc::new(Waker { phase: id, ..Waker::default() });
-        let end = Mutex::new(Some(TrunkEnd::new(home, waker.clone())));
+        let beginnings = Beginnings::new();
+        let end = Mutex::new(Some(TrunkEnd::new(home, waker.clone(), beginnings.clone())));
         let (input, flushed, changing) = Default::default();
-        let trunk = Arc::new(Trunk { id, end, waker, input, flushed, changing });
+        let trunk = Arc::new(Trunk { id, end, waker, beginnings, input, flushed, changing });
         let oldest = {
             let mut all = self.0.lock();
             let own = all.entry(peer).or_default();
@@ -122,6 +125,14 @@ impl Trunks {
         }
         trunk.input.notify_one();
         true
+    }
+
+    /// `home` has asked for a snapshot that a tail will follow.
+    pub fn expect_tail(&self, home: PublicKey) -> ExpectedTail {
+        let all = self.0.lock();
+        ExpectedTail(
+            all.get(&home).into_iter().flatten().map(|it| it.beginnings.expecting()).collect(),
+        )
     }
 
     /// Adds to `held` what is on its way to `home`, on the trunk that it names.

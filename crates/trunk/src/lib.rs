@@ -24,7 +24,9 @@ mod thin;
 pub use dictionary::{Dictionary, PackedBatch};
 pub use grant::Grant;
 pub use home_end::{Action, Event, HomeEnd, LINGER, Links, RequestId};
-pub use message::{CHANGES_MAX, Change, Class, Down, FLUSH_BYTES, FRAME_BYTES_MAX, Up, ViaReplica};
+pub use message::{
+    CHANGES_MAX, CHECKS_MAX, Change, Class, Down, FLUSH_BYTES, FRAME_BYTES_MAX, Up, ViaReplica,
+};
 pub use passed::{JOINS_LOG, Passed, joiner};
 pub use section::{Batch, End, Ending, Section, Skipped};
 pub use seen::{SEEN_MAX, Seen};

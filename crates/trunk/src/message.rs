@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use guildhall_protocol::{
     Additions, Card, ChainPart, Frame, GroupId, Hash, Nonce, PublicKey, Signed, Statement, Status,
-    StreamId, decode_with_additions,
+    StreamId, bounded, decode_with_additions,
 };
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,8 @@ use crate::{Batch, Held, PackedBatch, Passed, Section, Thin};
 const DOWN_TAG: u8 = 0x7e;
 /// Changes in one [`Up::Change`].
 pub const CHANGES_MAX: usize = 4096;
+/// Spot checks in one [`Up::Pass`].
+pub const CHECKS_MAX: usize = 64;
 /// A flush takes no more once it holds this much. The next follows at once.
 pub const FLUSH_BYTES: usize = 512 << 10;
 /// One [`Down`]: a full flush, and the largest item that can have filled it.
@@ -51,6 +53,10 @@ pub enum Up {
         opening: Option<u64>,
         /// The home's, if an entry names it. The trunk's replica has it from the opening instead.
         card: Option<Box<Signed<Card>>>,
+        /// Beside a spot check, further ones of its group. The answer is then [`Down::Checked`], or
+        /// one frame that stands for all.
+        #[serde(deserialize_with = "bounded::list::<{ CHECKS_MAX - 1 }, _, _>")]
+        more: Vec<Arc<Passed>>,
     },
     /// One batch from `from`, for a reader who is behind what the home still holds.
     Backfill {
@@ -173,6 +179,8 @@ pub enum Down {
     Batch(Batch),
     /// Answers an open or a read, without what the home holds.
     Thin(Box<Thin>),
+    /// Answers several spot checks, each with a client's frame and its prefix.
+    Checked(#[serde(deserialize_with = "bounded::list::<CHECKS_MAX, _, _>")] Vec<Bytes>),
 }
 
 impl Down {
@@ -183,6 +191,7 @@ impl Down {
                 sections.iter().flat_map(|it| &it.batches).map(PackedBatch::size_hint).sum()
             }
             Self::Thin(thin) => thin.size_hint(),
+            Self::Checked(frames) => frames.iter().map(|it| it.len() + 4).sum(),
             _ => 0,
         };
         Frame::prefixed(&(DOWN_TAG, self), bytes + 256)

@@ -1,7 +1,7 @@
 //! A user's request on its way up a trunk.
 
 use bytes::Bytes;
-use guildhall_protocol::{Ask, Operation, PublicKey, Request, Wanted};
+use guildhall_protocol::{Ask, GroupId, Operation, PublicKey, Request, Wanted};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -13,6 +13,18 @@ pub struct Passed {
     pub request: Request,
     /// What is to be stapled to the answer.
     pub wanted: Wanted,
+}
+
+impl Passed {
+    /// Whether it is a spot check that `home` may pass to that tenure together with others.
+    pub fn is_check(&self, (group, tenure): (GroupId, u32), home: PublicKey) -> bool {
+        let Request::Ask(ask) = &self.request else { return false };
+        let ask = &ask.value;
+        matches!(ask.operation, Operation::Check { .. })
+            && (ask.group, ask.via) == (group, Some(home))
+            && ask.tenure <= tenure
+            && ask.is_supported()
+    }
 }
 
 impl From<Request> for Passed {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use guildhall_protocol::tree::{Node, SIZE_MAX};
 use guildhall_protocol::{
     Card, ChainPart, Class, CommitId, Entry, Facts, GroupId, Hash, Header, Opening, Positions,
     PublicKey, RootChange, Roots, Signature, Signed, Slots, StreamId, Tagged, Time, Tip,
@@ -86,11 +87,11 @@ impl Batch {
     }
 }
 
-/// Consecutive commits that no light reader is sent. From their ids a home can prove a skip to a
-/// reader whose head is any of them.
+/// Consecutive commits that no light reader is sent. A home can prove a skip to a reader whose head
+/// is the last of them, or ends one of their subtrees.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Skipped {
-    /// The ids of all but the last, one after another.
+    /// Subtrees that make up all but the last, each as its level and its hash. The last of them is an id.
     pub before: Bytes,
     /// Where the last is. This and the rest are what of its header the home cannot work out.
     pub position: u64,
@@ -109,28 +110,44 @@ pub struct Skipped {
 }
 
 impl Skipped {
-    /// For the commits with the ids `before`, and `last`.
-    pub fn new(before: Bytes, last: &Header, changes: Vec<RootChange>) -> Self {
+    /// For the commits under the subtrees `before`, and `last`.
+    pub fn new(
+        before: impl IntoIterator<Item = (Node, Hash)>,
+        last: &Header,
+        changes: Vec<RootChange>,
+    ) -> Self {
+        let mut packed = Vec::new();
+        for (node, hash) in before {
+            packed.push(node.level as u8);
+            packed.extend(hash.0);
+        }
         let Header { position, tenure, time, class, author, entry, .. } = *last;
-        Self { before, position, tenure, time, class, author, entry, changes }
+        Self { before: packed.into(), position, tenure, time, class, author, entry, changes }
     }
 
     /// Their positions, unless it is malformed.
     pub fn positions(&self) -> Option<Positions> {
-        let (ids, []) = self.before.as_chunks::<32>() else { return None };
-        Some(self.position.checked_sub(ids.len() as u64)?..self.position.checked_add(1)?)
+        let (packed, []) = self.before.as_chunks::<33>() else { return None };
+        let step_back = |end: u64, [level, ..]: &[u8; 33]| {
+            let size = 1u64.checked_shl((*level).into())?;
+            end.checked_sub(size).filter(|start| start % size == 0)
+        };
+        let start = packed.iter().rev().try_fold(self.position, step_back)?;
+        let ends_in_id = packed.last().is_none_or(|[level, ..]| *level == 0);
+        (ends_in_id && self.position < SIZE_MAX).then(|| start..self.position + 1)
     }
 
-    /// The ids of all but the last.
-    pub fn ids(&self) -> impl DoubleEndedIterator<Item = Hash> {
-        self.before.as_chunks().0.iter().copied().map(Hash)
+    /// The level and the hash of each subtree before the last commit.
+    pub fn subtrees(&self) -> impl DoubleEndedIterator<Item = (u32, Hash)> {
+        let packed = self.before.as_chunks::<33>().0.iter();
+        packed.map(|&[level, hash @ ..]| (level.into(), Hash(hash)))
     }
 
     /// The last header and the roots after it, given the tip before the first commit and the root
     /// of the `tree` before the last. No message can lie between them.
     pub fn last(&self, tip: &Tip, tree: Hash) -> (Header, Roots) {
         let Self { position, tenure, time, class, author, entry, .. } = *self;
-        let previous = self.ids().next_back().map_or(tip.previous(), |id| CommitId(id.0));
+        let previous = self.subtrees().next_back().map_or(tip.previous(), |(_, id)| CommitId(id.0));
         let roots = tip.roots().with(&self.changes);
         let next = tip.next_header(Facts { class, time, author }, entry, tree);
         (Header { position, previous, tenure, state: roots.digest(), ..next }, roots)

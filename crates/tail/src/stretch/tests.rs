@@ -83,9 +83,13 @@ fn stretches(batches: &[Arc<Batch>], mut start: u64, audience: Audience) -> Vec<
 
 /// What a relay has after following `batches` lightly from `start`.
 fn relayed(batches: &[Arc<Batch>], start: u64) -> Vec<Arc<Batch>> {
+    relayed_with(batches, start, &Cuts::All)
+}
+
+fn relayed_with(batches: &[Arc<Batch>], start: u64, cuts: &Cuts) -> Vec<Arc<Batch>> {
     let mut tip = None;
     let link = |stretch: Stretch| {
-        let sent = stretch.for_trunk(tip.is_none());
+        let sent = stretch.for_trunk(tip.is_none(), cuts);
         let open =
             || Tip::open(GroupId::ZERO, sent.stream, sent.opening.as_ref().unwrap()).unwrap();
         Batch::linked(tip.get_or_insert_with(open), 0, sent).unwrap()
@@ -111,6 +115,28 @@ fn a_light_reader_at_any_position_behind_two_relays_gets_all_its_slots_and_no_ot
 }
 
 #[test]
+fn subtrees_lead_on_from_each_cut_and_from_wherever_else_a_relay_says_that_they_do() {
+    let words = format!("sj {0}m {0} {0} mjl {0}s jj", "j".repeat(21));
+    let (story, letters) = (Story::new(&words), words.replace(' ', ""));
+    let size = letters.len() as u64;
+    for head in 0..size - 1 {
+        let heads = vec![head, (head + 9).min(size - 2)];
+        let at_home = relayed_with(&story.batches, head % 3, &Cuts::At(heads.clone()));
+        let is_start = |at: &u64| at_home.iter().find(|it| *at < it.end).unwrap().can_start_at(*at);
+        let starts = Vec::from_iter((head % 3..size).filter(is_start));
+        assert!(heads.iter().all(|it| starts.contains(&(it + 1))) && starts.len() < 48);
+        for (index, &first) in starts.iter().enumerate() {
+            let at_front = relayed(&at_home, first);
+            for &start in &starts[index..] {
+                let [stretch] = &stretches(&at_front, start, MESSAGES)[..] else { panic!() };
+                let due = (start..size).filter(|it| "ms".contains(&letters[*it as usize..][..1]));
+                assert_eq!(story.read(start, &stretch.for_tail()), Vec::from_iter(due));
+            }
+        }
+    }
+}
+
+#[test]
 fn a_removed_reader_gets_that_commit_and_no_earlier_removal() {
     let story = Story::new("jjl mjjl");
     let stretch = stretches(&relayed(&story.batches, 0), 1, HEADS).remove(0);
@@ -124,11 +150,13 @@ fn a_skip_that_is_changed_or_passes_what_a_light_reader_is_due_does_not_lead_to_
         Batch::linked(&mut story.tips[0].clone(), 0, sent).map(|it| it.statement().clone())
     });
     assert_eq!(link(honest.clone()).as_ref(), Some(story.batches[0].statement()));
-    let lies: [fn(&mut Skipped); 7] = [
-        |it| it.before = it.before.slice(32..),
+    let lies: [fn(&mut Skipped); 9] = [
+        |it| it.before = it.before.slice(33..),
         |it| it.before = it.before.slice(1..),
-        |it| it.before = vec![0; 64].into(),
-        |it| it.before = vec![0; 6400].into(),
+        |it| it.before = vec![0; 66].into(),
+        |it| it.before = vec![0; 6600].into(),
+        |it| it.before = vec![1; 33].into(),
+        |it| it.before = [[200; 33], [0; 33]].concat().into(),
         |it| it.position = u64::MAX,
         |it| it.position += 1,
         |it| it.changes.clear(),
@@ -142,8 +170,7 @@ fn a_skip_that_is_changed_or_passes_what_a_light_reader_is_due_does_not_lead_to_
         let batch = Story::new(word).batches.remove(0);
         let (header, roots) = batch.outline().lasts[0];
         let changes = roots.changes_from(batch.tip.roots());
-        let (slots, skipped) =
-            (Slots::default(), vec![Skipped::new(Bytes::new(), &header, changes)]);
+        let (slots, skipped) = (Slots::default(), vec![Skipped::new([], &header, changes)]);
         let linked = link(guildhall_trunk::Batch { slots, skipped, ..batch.for_trunk(true) });
         assert_eq!(linked.as_ref() == Some(batch.statement()), word == "j");
         assert_eq!(linked.is_none(), word == "s");
@@ -157,7 +184,7 @@ fn more_joins_than_the_ring_holds_cost_a_light_reader_one_small_frame() {
     story.batches.iter().for_each(|it| ring.push(it.start, it.clone(), Instant::now()));
     let kept = Vec::from_iter(ring.after(0).cloned());
     let bytes: usize = kept.iter().flat_map(|it| it.runs()).map(|(_, slots)| slots.0.len()).sum();
-    assert!(bytes <= RING_BYTES && !FULL.can_use(&kept[1]) && ring.crowded_end() == 0);
+    assert!(bytes <= RING_BYTES && !FULL.can_use(&kept[1], 1) && ring.crowded_end() == 0);
     let frame = stretches(&kept, 0, MESSAGES)[0].for_tail();
     assert!(story.read(0, &frame) == [0, 40_001] && frame.len() < 2000);
 }

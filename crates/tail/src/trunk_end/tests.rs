@@ -60,7 +60,12 @@ impl Bench {
         let history = Arc::new(Mutex::new(History { tip, batches: Vec::new(), has_ada: true }));
         let hub = Hub::publishing(history.clone(), Arc::new(Fanout::new(1)));
         let waker = Arc::new(Waker::default());
-        let bench = Self { history, hub, end: TrunkEnd::new(Some(HOME), waker), serial: 0 };
+        let bench = Self {
+            history,
+            hub,
+            end: TrunkEnd::new(Some(HOME), waker, Beginnings::new()),
+            serial: 0,
+        };
         (0..count).for_each(|_| _ = bench.commit());
         bench
     }

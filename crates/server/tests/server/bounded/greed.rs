@@ -65,6 +65,7 @@ fn large_requests_that_wait_are_capped_and_hold_up_no_small_one() {
             request: large,
             held: None,
             opening: None,
+            more: Vec::new(),
             card: None,
         });
         // With no quorum, a request for a group that this replica does not hold waits.

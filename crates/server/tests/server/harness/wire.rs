@@ -195,6 +195,7 @@ impl Wire {
             request,
             held,
             opening: None,
+            more: Vec::new(),
             card: None,
         })
     }
@@ -278,6 +279,7 @@ impl Wire {
                     request: passed(request),
                     held: None,
                     opening: None,
+                    more: Vec::new(),
                     card: self.card.clone().map(Box::new),
                 };
                 self.raw(at, Route::Trunk, encode_versioned(&up)).await

@@ -116,6 +116,7 @@ fn a_sibling_that_lags_shows_neither_a_former_authority_nor_a_rival_what_the_hom
                 request,
                 held: None,
                 opening: None,
+                more: Vec::new(),
                 card: None,
             };
             let via = ViaReplica {

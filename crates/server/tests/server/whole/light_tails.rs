@@ -1,7 +1,8 @@
 //! A light tail pays for what it reads, and not for others' joins.
 
+use futures::{StreamExt, stream};
 use guildhall_client::{Event, Session, View};
-use guildhall_protocol::{Content, Policy, Profile, Setting, TailMode};
+use guildhall_protocol::{Content, Frame, Policy, Problem, Profile, Setting, TailMode};
 use guildhall_trunk::Up;
 
 use crate::harness::*;
@@ -160,5 +161,61 @@ fn joins_cross_a_light_trunk_together() {
         assert_eq!(meter.frames_to(home.key()).iter().filter(|it| is_flush(it)).count(), 4);
         let head = session.follower(scene.stream).unwrap().head();
         assert_eq!(head.position + 1, scene.say("after").await);
+    });
+}
+
+#[test]
+fn joins_cross_a_quiet_homes_trunk_as_subtrees_and_tails_that_begin_among_them_need_no_backfill() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (home, meter) = (scene.site("home").await, scene.first.meter());
+        let mut sessions = vec![reader(&scene, Some(&home), TailMode::Messages).await];
+        sleep(seconds(5)).await;
+        let began = Instant::now();
+        let come = async {
+            for _ in 0..3 {
+                sleep(ms(700)).await;
+                let (user, tail) = (scene.resident(&home).await, Some(TailMode::Messages));
+                let view = View { tail, ..View::default() };
+                let mut session = user.group.join(&scene.link, &view).await.unwrap();
+                catch_up(&mut session).await;
+                sessions.push((user, session));
+            }
+        };
+        tokio::join!(rush(&scene, 4000), come);
+        let last = scene.say("after").await;
+        for (_, session) in &mut sessions {
+            assert_eq!(reconnects(&reach(session, scene.stream, last).await), 0);
+        }
+        let bytes = meter.bytes_since(began, |it| matches!(it.up(), Some(Up::Open { .. })));
+        assert!(bytes < 4000 * 32 / 4, "{bytes}");
+        assert_eq!(meter.calls(|it| matches!(it.up(), Some(Up::Backfill { .. }))).len(), 0);
+    });
+}
+
+#[test]
+fn a_tail_that_begins_inside_a_subtree_goes_on_by_a_backfill() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (home, meter) = (scene.home("home").await, scene.first.meter());
+        let (user, _first) = reader(&scene, Some(&home), TailMode::Messages).await;
+        sleep(seconds(5)).await;
+        let trunks = meter.calls(|it| matches!(it.up(), Some(Up::Open { .. })));
+        let (replica, counting) = (trunks[0].replica, meter.clone());
+        // Another replica answers, so the trunk's does not know where the tail begins.
+        scene.first.alter(move |called, response| {
+            match called.is_open() && called.replica == replica {
+                true => stream::iter([Frame::Problem(Problem::Unavailable).to_bytes()]).boxed(),
+                false => counting.count(called, response),
+            }
+        });
+        rush(&scene, 30).await;
+        let view = View { tail: Some(TailMode::Messages), ..View::default() };
+        let mut session = user.group.resume(&view).await.unwrap();
+        catch_up(&mut session).await;
+        rush(&scene, 30).await;
+        let last = scene.say("after").await;
+        assert_eq!(reconnects(&reach(&mut session, scene.stream, last).await), 0);
+        assert_eq!(meter.calls(|it| matches!(it.up(), Some(Up::Backfill { .. }))).len(), 1);
     });
 }
