@@ -59,6 +59,23 @@ export async function startCluster() {
     (await owner("server", "show", "--config", join(directory, name, "guildhall.toml"))).server;
   const [ember, frost, hearth] = [await hintOf("ember"), await hintOf("frost"), await hintOf("hearth")];
 
+  const emberConfig = ["--config", join(directory, "ember", "guildhall.toml")];
+  async function killEmber() {
+    const ended = restored.map((replica) => once(replica, "exit"));
+    if (restored.length === 0) for (const id of processes.slice(0, 3)) process.kill(id, "SIGKILL");
+    for (const replica of restored.splice(0)) replica.kill("SIGKILL");
+    await Promise.all(ended);
+  }
+  async function startEmberUntil(isDone: () => Promise<unknown>) {
+    for (let tries = 0; ; await sleep(100)) {
+      // A start fails while the process that was killed still holds the port.
+      for (const replica of [0, 1, 2])
+        if (restored[replica]?.exitCode !== null)
+          restored[replica] = spawn(program, ["serve", ...emberConfig, "--replica", `${replica}`], { stdio: "ignore" });
+      if (await isDone().catch((error) => void assert.ok(++tries < 300, error))) return;
+    }
+  }
+
   return {
     ember,
     frost,
@@ -79,32 +96,25 @@ export async function startCluster() {
       await owner("group", "create", name, "--server", ember, "--history", history, "--as", "Olga");
       return (await owner("invite", "create", name)).link;
     },
+    /** Kills all of ember's replicas, and starts them again. Each of its streams then jumps. */
+    async crashEmber(): Promise<void> {
+      await killEmber();
+      await startEmberUntil(() => owner("status", ...emberConfig));
+    },
     /** Backs ember up. The result replaces it by a restore of that backup, and reopens its groups after `whileHeld`. */
     async backUpEmber(): Promise<(whileHeld?: () => Promise<unknown>) => Promise<void>> {
       const [ember, backup] = [join(directory, "ember"), mkdtempSync(join(directory, "backup-"))];
-      const config = ["--config", join(ember, "guildhall.toml")];
-      await owner("backup", backup, ...config);
+      await owner("backup", backup, ...emberConfig);
       return async (whileHeld) => {
-        const ended = restored.map((replica) => once(replica, "exit"));
-        if (restored.length === 0) for (const id of processes.slice(0, 3)) process.kill(id, "SIGKILL");
-        for (const replica of restored.splice(0)) replica.kill("SIGKILL");
-        await Promise.all(ended);
+        await killEmber();
         for (const path of readdirSync(ember, { recursive: true, encoding: "utf8" }))
           if (/(^|\/)replica-\d$/.test(path)) rmSync(join(ember, path), { recursive: true });
-        await owner("restore", backup, ...config, "--replica", "0");
+        await owner("restore", backup, ...emberConfig, "--replica", "0");
         let isReleased = false;
         const held = Promise.resolve(whileHeld?.()).finally(() => {
           isReleased = true;
         });
-        const reopen = async () => {
-          // A start fails while the process that was killed still holds the port.
-          for (const replica of [0, 1, 2])
-            if (restored[replica]?.exitCode !== null)
-              restored[replica] = spawn(program, ["serve", ...config, "--replica", `${replica}`], { stdio: "ignore" });
-          return isReleased && owner("server", "reopen", "--anyway", ...config);
-        };
-        for (let tries = 0; !(await reopen().catch((error) => void assert.ok(++tries < 300, error))); )
-          await sleep(100);
+        await startEmberUntil(async () => isReleased && owner("server", "reopen", "--anyway", ...emberConfig));
         await held;
       };
     },

@@ -96,6 +96,7 @@ test("a loss between a page and the check of its floor accuses nobody", { timeou
 
 test("one backup is restored twice, and each device is told what it lost", { timeout: 300_000 }, async ({ signal }) => {
   const link = await cluster.found("Twice", "full");
+  await cluster.crashEmber();
   const direct = new Client({ key: new SecretKey(), transport, name: "Tess" });
   const housed = new Client({ key: new SecretKey(), transport, name: "Hugo", home: parseHint(cluster.hearth) });
   await housed.register("hugo");
@@ -116,7 +117,13 @@ test("one backup is restored twice, and each device is told what it lost", { tim
   assert.deepEqual([lostOf(writer.group), lostOf(reader.group)], [[said], []]);
   // A reader of messages skips the loss slot, and this one crashed before it saved.
   const crashed = await direct.restore(unsaved).resume({ signal, mode: "Messages" });
-  assert.deepEqual((await readTo(crashed, first)).lost, told.lost);
+  // It may have been shown anything, so it is also told of what the stream jumped over before the loss.
+  const kept: bigint[] = [];
+  for await (const page of writer.group.pages(writer.group.id)) kept.push(...page.map(({ position }) => position));
+  const holes = kept.slice(1).flatMap((end, at) => (end <= early ? [[(kept[at] ?? 0n) + 1n, end] as const] : []));
+  const passedOver = holes.filter(([start, end]) => start < end);
+  assert.deepEqual([passedOver.length > 1, passedOver.at(-1)], [true, [said, early]]);
+  assert.deepEqual((await readTo(crashed, first)).lost, passedOver);
   crashed.close();
 
   await restore();

@@ -190,9 +190,9 @@ impl Screen {
             Event::Lost { stream, positions } => output.text(
                 json!({ "event": "lost", "stream": stream, "from": positions.start, "before": positions.end, "certain": !is_doubtful }),
                 (!positions.is_empty()).then(|| {
-                    let (label, first) = (self.label(stream), positions.start);
+                    let (label, first, end) = (self.label(stream), positions.start, positions.end);
                     let has = if is_doubtful { "may have" } else { "has" };
-                    format!("-- {label} {has} lost what it had from position {first} on, if anything")
+                    format!("-- {label} {has} lost what it had from position {first} to before {end}, if anything")
                 }),
             ),
             Event::Handoff(Tenure { number, server, copied: Some(copied), .. }) => output.text(

@@ -43,6 +43,12 @@ fn a_restored_group_is_reopened_and_its_owner_repeats_a_ban_that_was_lost() {
     assert!(ada.json("lost Guild").is_empty());
     assert_eq!(eve.run("send Guild again", b"").0, Kind::Refused as i32);
     assert_eq!(bob.messages("Guild"), ["back", "taken"]);
+    // What lies beyond the range is saved.
+    let shown = bob.run("tail Guild --resume --no-follow", b"").1;
+    assert!(
+        shown.contains(&format!("from position {said} to before {},", loss * ONE + said)),
+        "{shown}"
+    );
     bob.ok("audit Guild");
 }
 
