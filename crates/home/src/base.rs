@@ -17,6 +17,9 @@ pub struct Place {
     pub replicas: Vec<String>,
     /// This one's index there. Fronts are numbered on from the last replica.
     pub replica: usize,
+    /// The numbers of those replicas, as bits, unless this is a front. While they are being changed, its
+    /// fellows may run with others.
+    pub ranked: Option<u32>,
 }
 
 impl Place {

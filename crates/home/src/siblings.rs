@@ -47,8 +47,11 @@ impl Home {
     }
 
     async fn share_trunk(self: Arc<Self>, via: ViaReplica) -> Answer {
-        let (ViaReplica { authority: key, owner, card, class, up }, trunks) =
+        let (ViaReplica { authority: key, owner, ranked, card, class, up }, trunks) =
             (via, &self.upstreams.sibling_trunks);
+        if ranked.is_some() && ranked != self.base.place.ranked {
+            return Err(Problem::Unavailable.into());
+        }
         let upstream = card
             .map(|card| self.upstreams.to(&card, owner))
             .or_else(|| self.upstreams.get((key, owner)));

@@ -21,7 +21,8 @@ pub(crate) type TrunkName = (PublicKey, u8);
 /// The peers of one trunk, best first.
 ///
 /// A home's replicas are ranked, from the trunk's owner on. Each goes through those ranked before it if it
-/// can, so that one of them has the trunk and none goes in a circle. A front is ranked after them
+/// can, so that one of them has the trunk and none goes in a circle. Those whose lists differ rank
+/// each other differently, and so share no trunk. A front is ranked after them
 /// all, and calls no other server. Its own server's replicas it calls as the authority that they are.
 pub(crate) struct Ways {
     net: Arc<dyn Net>,
@@ -30,6 +31,7 @@ pub(crate) struct Ways {
     addresses: Vec<Arc<str>>,
     siblings: usize,
     owner: u8,
+    ranked: Option<u32>,
 }
 
 /// How to make one call to a peer.
@@ -38,6 +40,7 @@ pub(crate) struct Way {
     pub address: Arc<str>,
     /// For a sibling: the trunk that it passes the call up, and the authority's card if need be.
     beyond: Option<(TrunkName, Option<Arc<Signed<Card>>>)>,
+    ranked: Option<u32>,
     opening: Option<u64>,
     /// It leads to the authority's replica that has this home's card from the trunk's opening.
     has_card: bool,
@@ -58,7 +61,15 @@ impl Ways {
         let all = ranked.chain(order(ways.len(), number).into_iter().map(|it| (it, &ways[it])));
         let addresses = Vec::from_iter(all.map(|(_, address)| address.as_str().into()));
         let (net, siblings) = (base.serving.host.net.clone(), addresses.len() - ways.len());
-        Self { net, home: base.server(), card: Arc::new(card), addresses, siblings, owner }
+        Self {
+            net,
+            home: base.server(),
+            card: Arc::new(card),
+            addresses,
+            siblings,
+            owner,
+            ranked: own.ranked,
+        }
     }
 
     pub fn authority(&self) -> PublicKey {
@@ -94,7 +105,14 @@ impl Ways {
             false => (self.home, Some((self.name(), (!has_trunk).then(|| self.card.clone())))),
         };
         let has_card = has_trunk && self.is_direct(peer);
-        Way { server: server.0, address: self.address(peer), beyond, opening: None, has_card }
+        Way {
+            server: server.0,
+            address: self.address(peer),
+            beyond,
+            ranked: self.ranked,
+            opening: None,
+            has_card,
+        }
     }
 
     /// Makes one of the trunk's own calls.
@@ -155,7 +173,7 @@ impl Way {
         let (route, body) = match self.beyond {
             None => (Route::Trunk, encode_versioned(&up)),
             Some(((authority, owner), card)) => {
-                let via = ViaReplica { authority, owner, card, class, up };
+                let via = ViaReplica { authority, owner, ranked: self.ranked, card, class, up };
                 (Route::Sibling, SiblingRequest::Trunk(via).to_bytes())
             }
         };

@@ -73,8 +73,9 @@ impl Server {
         let authority = Authority::new(replica.clone());
         let (listed, hint) = (replica.config.listed(), replica.config.hint());
         let rank = listed.range(..replica.config.replica).count();
+        let ranked = Some(listed.keys().map(|number| 1 << number).sum());
         let replicas = listed.into_values().map(|member| member.address).collect();
-        let place = Place { hint, replicas, replica: rank };
+        let place = Place { hint, replicas, replica: rank, ranked };
         let (directory, local) = (Logs(replica.clone()), Local(authority.clone()));
         let home = Home::start(replica.serving.clone(), place, directory, Some(Box::new(local)));
         for shard in &replica.shards {

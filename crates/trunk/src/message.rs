@@ -136,6 +136,8 @@ pub struct ViaReplica {
     pub authority: PublicKey,
     /// The replica that has this trunk while all is well.
     pub owner: u8,
+    /// The numbers of the replicas that the sender ranks, as bits. A front, which none goes through, has none.
+    pub ranked: Option<u32>,
     /// Left out once the two have a trunk for that authority.
     pub card: Option<Arc<Signed<Card>>>,
     pub class: Class,

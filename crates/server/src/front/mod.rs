@@ -68,7 +68,7 @@ impl Front {
         let (serving, count) = (Serving::new(host), replicas.len());
         serving.start_tasks();
         let uplink = Uplink::new(serving.clone(), config);
-        let place = Place { hint, replicas, replica: count + front };
+        let place = Place { hint, replicas, replica: count + front, ranked: None };
         let home = Home::start(serving.clone(), place, Mirrored(uplink.clone()), None);
         let (draining, unanswered) = Default::default();
         let front = Arc::new(Self { uplink, home, draining, unanswered });

@@ -122,6 +122,7 @@ fn a_sibling_that_lags_shows_neither_a_former_authority_nor_a_rival_what_the_hom
             let via = ViaReplica {
                 authority: site.key(),
                 owner: 0,
+                ranked: None,
                 card: None,
                 class: Class::Join(user.id),
                 up,

@@ -17,6 +17,7 @@ pub mod lost_links;
 pub mod moved_homes;
 pub mod moves;
 pub mod open_tails;
+mod rearranged_homes;
 pub mod retirement;
 pub mod retiring;
 pub mod set_ups;
