@@ -81,12 +81,11 @@ test("a client stays with the busy replica that it found after a failed and a si
 });
 
 for (const value of ["Waiting", "UpstreamDown"] as const) {
-  // Each status earns its request a millisecond.
   for (const [timeLimitMs, probeAtMs, directAtMs] of [
-    [20_000, 9010, 13_020],
+    [20_000, 9010, 13_010],
     [4000, 1810, 2010],
-    [50_000, 27_530, 32_540],
-    [100_000, 34_040, 39_050],
+    [50_000, 27_510, 32_510],
+    [100_000, 34_010, 39_010],
   ] as const) {
     test(`a home that only says ${value} holds a request of ${timeLimitMs} ms for ${directAtMs}`, async (context) => {
       const { write, settled, times, addresses, located } = await scene(
@@ -375,3 +374,17 @@ for (const kind of ["Full", "Stopped"] as const) {
     assert.ok(error instanceof Unreachable && error.message.includes(kind), String(error));
   });
 }
+
+test("a flood of statuses earns a home no time", async (context) => {
+  const flood = Array.from({ length: 200 }, () => [100, ...Array<Frame>(20).fill(status("Waiting"))]).flat();
+  const { write, settled, times } = await scene(
+    context,
+    atHome(() => flood),
+    { home },
+  );
+  assert.ok(Array.isArray(await settled(write(1))));
+  assert.deepEqual(
+    times("a1").map((atMs) => Math.round(atMs / 100)),
+    [90, 130],
+  );
+});

@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::future::{pending, poll_fn};
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -94,6 +94,8 @@ pub(crate) struct Calling<'a> {
     late: AtomicU32,
     /// How many copies of the request may have been sent.
     copies: AtomicU32,
+    /// Of what the meter has counted. They are no part of an answer.
+    status_bytes: AtomicU64,
     /// The replica that has shown most since the last one was asked.
     lead: watch::Sender<Option<(usize, Lead)>>,
 }
@@ -105,7 +107,7 @@ impl<'a> Calling<'a> {
         frame_bytes_max: usize,
         observer: &'a dyn Observer,
     ) -> Self {
-        let (waiting, late, copies, lead) = Default::default();
+        let (waiting, late, copies, status_bytes, lead) = Default::default();
         Self {
             link,
             call,
@@ -115,6 +117,7 @@ impl<'a> Calling<'a> {
             waiting,
             late,
             copies,
+            status_bytes,
             lead,
         }
     }
@@ -157,7 +160,8 @@ impl<'a> Calling<'a> {
                 () = chunk, if was_silent || reported == 0 => false,
                 is_silent = silence.look(progress, || self.link.margin(self.call.1)) => is_silent,
             };
-            let bytes = self.meter.read().bytes - reported;
+            let passed = reported + self.status_bytes.load(Ordering::Relaxed);
+            let bytes = self.meter.read().bytes.saturating_sub(passed);
             if is_silent && !was_silent {
                 self.observer.silent();
             } else if !is_silent && (was_silent || bytes > ANSWER_BYTES_MIN as u64) {
@@ -361,6 +365,7 @@ impl<'a> Calling<'a> {
             }
             if Frame::is_status(&frame) {
                 has_waited = true;
+                self.status_bytes.fetch_add(frame.len() as u64, Ordering::Relaxed);
                 take_lead(&self.lead, replica, Lead::Alive);
             }
             last = Some(frame);

@@ -2,7 +2,8 @@
 
 import { type Call, framesOf, type Lane, type Stapled, type Transport } from "../net/transport.js";
 import { LIMITS } from "../rules/limits.js";
-import type { Frame } from "../wire/frames.js";
+import { encode } from "../wire/bcs.js";
+import { Frame } from "../wire/frames.js";
 import { CallFailed, errorOf } from "./errors.js";
 import { race, untilLate } from "./timing.js";
 
@@ -95,12 +96,14 @@ export class ReplicaCall {
       // The handshake and the request are still to come.
       this.dueAt = Math.max(this.dueAt, performance.now() + 2 * roundTripMs + LIMITS.firstStatusMs);
     };
-    let [chunks, isAnswered] = [0, false];
+    // A status is no part of an answer. It is known for one only once it has been heard, so later bytes make up for it.
+    let [chunks, isAnswered, statusBytes] = [0, false, 0];
     try {
       const frames = framesOf(transport.call({ ...call, connected }), (bytes) => {
         if (chunks++ === 0 && call.lane === "live") path.sample(performance.now() - began);
         path.lastBytes.set(address, { at: performance.now() });
-        if (!isAnswered) heard?.(bytes);
+        if (!isAnswered) heard?.(Math.max(bytes - statusBytes, 0));
+        statusBytes = Math.max(statusBytes - bytes, 0);
       });
       const next: Connection["next"] = async (periodMs, pings, test) => {
         const dueAt = performance.now() + periodMs + SILENCE_MS - LIMITS.statusPeriodMs;
@@ -124,6 +127,7 @@ export class ReplicaCall {
         call.signal.throwIfAborted();
         if (!first) throw new Error("the response had no answer");
         if (first.kind === "Problem" && first.value.kind === "Unavailable") throw errorOf(first.value);
+        if (first.kind === "Status") statusBytes += 4 + encode(Frame, first).length;
         isAnswered = !isInterim?.(first, address) && first.kind !== "Status";
         if (isAnswered) return { address, first, next };
       }
