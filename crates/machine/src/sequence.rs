@@ -10,6 +10,7 @@ mod jumps;
 mod late_joins;
 mod late_leaves;
 mod seniors;
+mod timeouts;
 
 use std::hint::black_box;
 use std::sync::Arc;
@@ -491,7 +492,8 @@ impl Sequencer<'_> {
             self.group.check_purge(&write, self.rules)?;
         }
         self.check_erasure(&write)?;
-        let marks = self.check_removal(&write.addressed)?;
+        let mut marks = self.check_removal(&write.addressed)?;
+        marks.extend(self.check_timeout(&write.addressed)?);
         self.jump_for(&write);
         let change_of_link = self
             .rules

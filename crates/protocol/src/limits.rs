@@ -39,6 +39,8 @@ pub const MISSING_RANGES_MAX: usize = 2048;
 pub const PURGE_POSITIONS_MAX: u32 = 1024;
 /// In a guarded stream, the seniors whom a moderator may kick, ban or time out in any 24 hours.
 pub const SENIOR_REMOVALS_MAX: u32 = 32;
+/// The timeouts of people outside the group that one moderator may have running.
+pub const OUTSIDERS_TIMED_OUT_MAX: u32 = 256;
 /// 7 days. A moderator can purge any number of younger messages, by members who are no older.
 pub const RECENT_S: u32 = 7 * 24 * 3600;
 /// The longest wait of slow mode: a day.

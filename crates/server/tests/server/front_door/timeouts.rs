@@ -138,3 +138,27 @@ fn light_tails_that_begin_amid_timeouts_verify() {
         }
     });
 }
+
+#[test]
+fn a_moderator_cannot_fill_the_list_with_keys_that_are_in_no_group() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let [moe, ada] = [scene.member().await, scene.member().await];
+        scene.owner.set_role(scene.stream, moe.id, Role::Moderator).await.unwrap();
+        let (made_up, minute) =
+            (|number: u32| key_of(&format!("nobody {number}")).public(), seconds(60));
+        let most = guildhall_protocol::limits::OUTSIDERS_TIMED_OUT_MAX;
+        for number in 0..most {
+            moe.group.time_out(made_up(number), minute).await.unwrap();
+        }
+        let one_more = async || moe.group.time_out(made_up(most), minute).await.map(drop);
+        assert_eq!(one_more().await, refused(Refusal::TooLarge), "K2022");
+        scene.hand_off("second").await;
+        assert_eq!(one_more().await, refused(Refusal::TooLarge));
+        moe.group.time_out(ada.id, minute).await.unwrap();
+        moe.group.lift_timeout(made_up(0)).await.unwrap();
+        scene.owner.time_out(made_up(most + 1), minute).await.unwrap();
+        sleep(minute).await;
+        one_more().await.unwrap();
+    });
+}
