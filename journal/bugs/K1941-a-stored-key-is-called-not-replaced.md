@@ -8,4 +8,4 @@
 
 **Fix.** After no answer it reads the vault, and goes on if the key is there. If that fails too, the command no longer says that nothing happened, and says to repeat it.
 
-**Test.** `a_replacement_that_the_home_has_stored_and_not_confirmed_in_time_is_not_called_undone`.
+**Test.** `a_replacement_that_the_home_has_stored_and_not_confirmed_in_time_is_not_called_undone`, and its like in `recovery.test.ts`.

@@ -24,5 +24,5 @@ All options were weighed on paper.
 
 ## What is left
 
-- Offers have no position. Those that the user has within 10 s of asking count as known. So a user who has offers is woken once in vain when the leader changes, and one that comes in those seconds may wait for the next news.
+- Offers have no position, so a watch names them by a digest ([K2023](../bugs/K2023-wake-ups-miss-offers.md)). One that is declined and made again on the same terms, between two of the watcher's tails, wakes nobody.
 - The simulation's `WakeUps` has no losses or liars, and the lab's judge does not know them. They were never sent to a vendor's push service, and what a sleeper costs is estimated, not measured.

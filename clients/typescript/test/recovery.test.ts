@@ -3,6 +3,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Client, type Group, Keyring, Phrase, parseHint, SecretKey, type Transport } from "../src/index.js";
+import { decodeMessage } from "../src/wire/bcs.js";
+import { Request } from "../src/wire/requests.js";
 import { pinned as transport } from "./resident.js";
 import { cluster } from "./running.js";
 
@@ -181,6 +183,24 @@ test("a replacement that was cut off leaves no working key", { timeout: 120_000 
   }
 });
 
+test("a replacement that the home has stored and not confirmed is not called undone", {
+  timeout: 120_000,
+}, async () => {
+  const [key, home] = [Keyring.generate(), parseHint(cluster.hearth)];
+  const stolen = new Client({ key, home, transport });
+  await stolen.register("unconfirmed");
+  await stolen.deposit("unconfirmed", []);
+  const call: Transport["call"] = async function* (sent) {
+    const isDeposit = decodeMessage(Request, sent.body.subarray(1)).kind === "Deposit";
+    for await (const chunk of transport.call(sent)) if (!isDeposit) yield chunk;
+  };
+  const { client } = await new Client({ key, home, transport: { addresses: transport.addresses, call } }).replacement(
+    [],
+  );
+  assert.equal(client.keyring.keys.number, 1);
+  await assert.rejects(stolen.deposit("unconfirmed", []), { failure: "Outdated" });
+});
+
 /** The same user, once another device has moved them to another home. It has told no group. */
 async function moved(name: string) {
   const user = await listed(name);
@@ -229,4 +249,10 @@ test("a device puts back the recovery key and the later key that a loss has undo
     assert.deepEqual((await group.snapshot()).streams[0]?.member.keys, key.keys);
   }
   await assert.rejects(stolen.snapshot(), wrongKey);
+});
+
+test("a home gives its addresses to a client that has only one of them", async () => {
+  const whole = parseHint(cluster.ember);
+  const home = { ...whole, addresses: whole.addresses.slice(0, 1) };
+  assert.deepEqual((await new Client({ key: new SecretKey(), transport, home }).homeCard()).hint, whole);
 });

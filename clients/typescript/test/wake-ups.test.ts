@@ -46,10 +46,13 @@ test("a device is woken once, by an empty push under its home's key", { timeout:
   for (const [device, news] of [
     ["phone", ["send", "Guild", "hello"]],
     ["tablet", ["add", "Guild/Scouts", "bob"]],
+    ["desk", ["send", "Guild", "again"]],
   ] as const) {
     if (device === "tablet") await servers.owner("circle", "create", "Guild", "Scouts");
     await client.wakeFor(`https://${host}/off`, [await group.watch()]);
     await client.wakeFor(`https://${host}/off`, []);
+    // The offer that it knows by then wakes nobody.
+    if (device === "desk") await client.wakeFor(`https://${host}/vain`, [await group.watch([])]);
     await client.wakeFor(`https://${host}/${device}`, [await group.watch()]);
     const pushed = once(service, "request");
     await servers.owner(...news);

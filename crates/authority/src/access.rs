@@ -8,7 +8,7 @@ use guildhall_protocol::limits::{OFFERS_MAX, OWN_SLOTS, SNAPSHOT_STREAMS_MAX};
 use guildhall_protocol::{
     Addressed, BelowFloor, Content, Due, Entry, Frame, Hash, Head, HeadProof, Invite, Listing,
     MapName, Offer, Page, Policy, Positions, PublicKey, Refusal, Signed, Statement, StreamId,
-    StreamSnapshot, Tag, Time, Want, Window, hash,
+    StreamSnapshot, Time, Want, Window,
 };
 
 /// One group at one moment, permissions included.
@@ -96,12 +96,10 @@ impl Cut {
         self.group.circles.offering(user, after).filter_map(offer).take(OFFERS_MAX).collect()
     }
 
-    /// Stands for the first page of the offers, if there are any. A circle's name is left out: a
-    /// change to it is no news for someone outside.
+    /// See [`Offer::digest`]. There is none if `user` has no offer.
     pub fn offers_digest(&self, user: PublicKey) -> Option<Hash> {
         let offers = self.offers(user, StreamId::ZERO);
-        let terms = Vec::from_iter(offers.iter().map(|it| (it.circle, it.maker, it.expires)));
-        (!terms.is_empty()).then(|| hash(Tag::Server, &("offers", terms)))
+        (!offers.is_empty()).then(|| Offer::digest(&offers))
     }
 
     /// Whether this is a join to the group that names a live invite. Signatures are not checked.

@@ -87,7 +87,7 @@ impl Group {
     pub(crate) fn modes(&self, usual: TailMode) -> guildhall_protocol::Modes {
         let channels = &self.reader().channels;
         let channels = channels.iter().map(|(id, mode)| (*id, mode.unwrap_or(usual))).collect();
-        guildhall_protocol::Modes { own: usual, channels, is_partial: false }
+        guildhall_protocol::Modes { own: usual, channels, is_partial: false, known_offers: None }
     }
 
     /// All that the user can read by `snapshot`, with their role there: its own streams, and every channel.

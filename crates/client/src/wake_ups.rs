@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{
-    Frame, Hash, Operation, Refusal, Request, StreamId, WakeUp, Watch, Window,
+    Frame, Hash, Offer, Operation, Refusal, Request, StreamId, WakeUp, Watch, Window,
 };
 
 use crate::query::Query;
@@ -33,8 +33,8 @@ impl Group {
             let wide = self.read(self.id().stream(), Window::NONE).await?.stream;
             (wide.member().profile.home == Some(home)).then_some(()).ok_or(Refusal::WrongHome)?;
         }
-        let has_offers = if offers { Some(!self.offers().await?.is_empty()) } else { None };
-        Ok(Watch { ask, heads, streams, has_offers })
+        let offers = if offers { Some(Offer::digest(&self.offers().await?)) } else { None };
+        Ok(Watch { ask, heads, streams, offers })
     }
 }
 

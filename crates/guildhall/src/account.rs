@@ -22,6 +22,9 @@ use crate::phrase_input::read_phrase;
 use crate::store::{Hold, Home, Store};
 use crate::visit::{Place, Visit, check_name};
 
+/// How often the home is asked where it is.
+const CARD_PERIOD: std::time::Duration = std::time::Duration::from_secs(600);
+
 struct Opened {
     group: Group,
     file: GroupFile,
@@ -181,6 +184,30 @@ impl Account {
         let is_due = !self.options.direct && self.keys().is_ok_and(|it| it.reach.is_list_due);
         if is_due && self.save().is_ok() && !self.has_home_failed {
             self.deposit().await;
+        }
+    }
+
+    /// Takes the home's addresses from its card. What fails here is the command's to find and tell.
+    pub async fn ask_home_for_card(&self) {
+        let Ok(client) = self.client(None) else { return };
+        let Some(home) = client.profile().home else { return };
+        let former = self.store.home_card().filter(|it| it.hint.server == home);
+        let asked = timeout(self.options.outage_limit, client.home_card()).await;
+        // A replica that has not heard of the last change has an earlier one.
+        let is_later = |it: &Card| former.as_ref().is_none_or(|old| old.serial < it.serial);
+        let card = asked.ok().and_then(Result::ok).filter(is_later);
+        if card.as_ref().is_none_or(|it| follow_home(&self.store, former.clone(), it).is_ok()) {
+            _ = self.store.set_home_card(card.or(former).as_ref());
+        }
+    }
+
+    /// The same once in a while, after a command that has worked and may have gone through the home.
+    pub async fn keep_up_with_home(&mut self) {
+        let is_due = !self.options.direct
+            && !self.opened.is_empty()
+            && self.store.is_home_older(CARD_PERIOD);
+        if is_due && self.save().is_ok() && !self.has_home_failed {
+            self.ask_home_for_card().await;
         }
     }
 
@@ -493,7 +520,7 @@ pub fn is_overflow(error: &Error, groups: usize) -> bool {
         || matches!(error, Error::Full { .. }) && groups + 2 >= VAULT_NOTES_MAX
 }
 
-/// Takes the home's new addresses from the card of a group that it governs. An address that the
+/// Takes the home's new addresses from its card. An address that the
 /// server did not give, such as a DNS name or a forwarded port, is not the server's to take back.
 fn follow_home(store: &Store, former: Option<Card>, card: &Card) -> Outcome {
     let Hint { server, addresses: new } = &card.hint;

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use guildhall_client::{Cursor, GroupState};
 use guildhall_host::{Disk, SystemDisk};
-use guildhall_protocol::{Evidence, GroupId, Hint, PublicKey, StreamId, Tag, hash};
+use guildhall_protocol::{Card, Evidence, GroupId, Hint, PublicKey, StreamId, Tag, hash};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -133,6 +133,27 @@ impl Store {
 
     pub fn has_home(&self, server: Option<PublicKey>) -> Outcome<bool> {
         Ok(self.home()?.map(|home| home.server.server) == server)
+    }
+
+    /// The home's card when it was last asked for.
+    pub fn home_card(&self) -> Option<Card> {
+        load(&self.card_file()).ok()??
+    }
+
+    /// Whether the home has neither been set nor asked for its card within `span`.
+    pub fn is_home_older(&self, span: Duration) -> bool {
+        let age = |path: PathBuf| path.metadata().ok()?.modified().ok()?.elapsed().ok();
+        [self.home_file(), self.card_file()].into_iter().filter_map(age).all(|age| age > span)
+    }
+
+    /// Also notes that the home has just been asked.
+    pub fn set_home_card(&self, card: Option<&Card>) -> Outcome {
+        let _lock = self.lock()?;
+        save(&self.card_file(), card)
+    }
+
+    fn card_file(&self) -> PathBuf {
+        self.directory.join("home-card.json")
     }
 
     pub fn set_home(&self, home: Option<&Home>) -> Outcome {

@@ -25,7 +25,7 @@ pub struct Watched {
     pub record: Hash,
     pub heads: Vec<Head>,
     pub streams: Vec<StreamId>,
-    pub has_offers: Option<bool>,
+    pub offers: Option<Hash>,
 }
 
 /// See [`crate::Command::Sleep`].

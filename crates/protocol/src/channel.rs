@@ -51,6 +51,8 @@ pub struct Modes {
     pub channels: Vec<(StreamId, TailMode)>,
     /// It leaves some of the user's circles out, so one that it lacks is no reason to renew it.
     pub is_partial: bool,
+    /// The [digest](crate::Offer::digest) of offers that the reader knows, and is not to be told of.
+    pub known_offers: Option<crate::Hash>,
 }
 
 impl Modes {
@@ -70,7 +72,12 @@ impl Modes {
 impl crate::Open {
     /// Those of its tail, if it has one.
     pub fn modes(&self) -> Option<Modes> {
-        self.tail.map(|own| Modes { own, channels: self.channels.clone(), is_partial: false })
+        self.tail.map(|own| Modes {
+            own,
+            channels: self.channels.clone(),
+            is_partial: false,
+            known_offers: None,
+        })
     }
 }
 
@@ -106,7 +113,9 @@ impl Entry {
         let Content::Channel(change) = &self.content else { return None };
         Some(match *change {
             ChannelChange::Create { history, .. } => {
-                let mut id = hash(Tag::Circle, &self.hashes(group, group.stream()).digest).0;
+                // It stays the same if the entry is signed anew, so that others' lost writes can follow it.
+                let author = Self::author_hash(self.author, self.salt_hash());
+                let mut id = hash(Tag::Circle, &(group, author)).0;
                 id[24..31].copy_from_slice(&MARK);
                 id[31] = history as u8;
                 StreamId(id)

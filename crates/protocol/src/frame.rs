@@ -98,6 +98,8 @@ pub enum Frame {
     Later(Extension),
     /// The answer to [`crate::Request::PushKey`]: an uncompressed point of P-256.
     PushKey(Bytes),
+    /// The answer to [`crate::Request::Card`].
+    Card(Box<Signed<crate::Card>>),
 }
 
 impl Frame {
@@ -457,6 +459,18 @@ pub struct Offer {
     pub maker: PublicKey,
     /// The last time at which it can be accepted.
     pub expires: Time,
+}
+
+impl Offer {
+    /// Stands for the first page of a user's `offers`. A circle's name is left out: a change to it is no
+    /// news for someone outside.
+    pub fn digest(offers: &[Self]) -> Hash {
+        let page = offers.iter().take(OFFERS_MAX);
+        crate::hash(
+            crate::Tag::Circle,
+            &Vec::from_iter(page.map(|it| (it.circle, it.maker, it.expires))),
+        )
+    }
 }
 
 impl Verdict {

@@ -92,6 +92,8 @@ pub enum Request {
     PushKey,
     /// To the user's home: wake this device.
     WakeUp(Signed<crate::WakeUp>),
+    /// To anyone: what is its card now?
+    Card,
 }
 
 /// An owner's order to go on from a stopped copy, and how.

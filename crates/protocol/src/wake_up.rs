@@ -34,8 +34,8 @@ pub struct Watch {
     pub heads: Signed<Statement>,
     /// Another's message is news in these, after its head.
     pub streams: Vec<StreamId>,
-    /// If a change of the user's offers is news: whether they have any now.
-    pub has_offers: Option<bool>,
+    /// If a change of the user's offers is news: the [digest](crate::Offer::digest) of those that the device knows.
+    pub offers: Option<crate::Hash>,
 }
 
 tagged!(WakeUp => WakeUp);

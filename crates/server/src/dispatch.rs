@@ -123,6 +123,7 @@ impl ServesUsers for Server {
             Request::Relist(signed) => Box::pin(self.relist(signed)).await?,
             Request::Recall(signed) => Box::pin(self.recall(signed)).await?,
             Request::Unregister(signed) => Box::pin(self.unregister(signed)).await?,
+            Request::Card => Frame::Card(self.replica.card().into()),
             Request::PushKey => Frame::PushKey(self.push_service()?.key()),
             Request::WakeUp(signed) => Box::pin(self.begin_sleep(signed)).await?,
             Request::Found(charter) => Box::pin(self.authority.found(charter)).await?,

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 
 use futures::future::BoxFuture;
 use guildhall_protocol::limits::PAGE_SLOTS_MAX;
-use guildhall_protocol::{Attestation, PublicKey, Status, StreamId, Tag, TailMode, hash};
+use guildhall_protocol::{Attestation, PublicKey, Status, StreamId, TailMode};
 use guildhall_trunk::{Change, Ending};
 use parking_lot::Mutex;
 
@@ -19,6 +19,9 @@ use crate::{Access, Fanout, Feed, Publisher, Relay, Wakes};
 
 /// How far before a stream's end a new feed may start.
 const SHARED_SLOTS: u64 = PAGE_SLOTS_MAX as u64;
+
+/// So much of a grant's digest of offers follows from their terms. The rest also counts those that were made.
+pub(crate) const OFFER_TERMS_BYTES: usize = 24;
 
 /// See the module. It lasts as long as anyone reads it.
 pub struct Hub {
@@ -172,7 +175,10 @@ impl Hub {
         if let Some(digest) = &mut access.offers
             && let Some(made) = self.state.lock().offers_made.get(&user)
         {
-            *digest = hash(Tag::Server, &(*digest, made));
+            digest.0[OFFER_TERMS_BYTES..]
+                .iter_mut()
+                .zip(made.to_le_bytes())
+                .for_each(|(byte, it)| *byte ^= it);
         }
         Some(access)
     }

@@ -1,3 +1,4 @@
+import { Lie } from "../lie.js";
 import type { Server, Transport } from "../net/transport.js";
 import { hash } from "../rules/hashes.js";
 import { KeyError, Keyring } from "../rules/keyring.js";
@@ -5,9 +6,10 @@ import type { SecretKey } from "../rules/keys.js";
 import { fits, LIMITS } from "../rules/limits.js";
 import { type InviteLink, isValidHint, parseLink } from "../rules/link.js";
 import type { Phrase } from "../rules/phrase.js";
+import { verifyCard } from "../verify/chain.js";
 import type { Preview } from "../verify/preview.js";
 import type { Note } from "../wire/keys.js";
-import type { Charter, Hint } from "../wire/records.js";
+import type { Card, Charter, Hint } from "../wire/records.js";
 import type { Request, Watch } from "../wire/requests.js";
 import { type Hash, type Key, type Policy, type Signed, ZERO } from "../wire/state.js";
 import { type Diagnosis, diagnose } from "./diagnose.js";
@@ -19,7 +21,7 @@ import { Inbox } from "./inbox/inbox.js";
 import { Link, Links } from "./link.js";
 import { announce, laterHome, nextKey, type Replacing, surveyWithOwnVault, type Untold } from "./replacement.js";
 import type { Session, View } from "./session.js";
-import { changeAccount } from "./sole-call.js";
+import { changeAccount, soleCall } from "./sole-call.js";
 import type { Store } from "./store.js";
 import { hasLeft, namedHint, survey } from "./survey.js";
 import { never } from "./timing.js";
@@ -145,6 +147,18 @@ export class Client {
   /** Closes the user's account at their home, which frees `handle` and drops their list of groups. With a vault it takes the phrase. */
   unregister(handle: string): Promise<void> {
     return unregister(this.user, handle);
+  }
+
+  /**
+   * The home's card, with its present addresses. An application that stores those asks now and then, and takes a card
+   * with a higher serial. Otherwise it loses a home that moves.
+   */
+  async homeCard(): Promise<Card> {
+    const { home, timeLimitMs } = this.user;
+    if (!home) throw new RangeError("the client has no home");
+    const card = verifyCard((await soleCall(home, { kind: "Card" }, "Card", timeLimitMs)).value);
+    if (card?.value.hint.server !== home.server) throw new Lie("Shape");
+    return card.value;
   }
 
   /** The key under which the device subscribes at its push service: the `applicationServerKey`. */

@@ -2,7 +2,7 @@
 
 import { isChannel } from "../rules/channels.js";
 import { hash } from "../rules/hashes.js";
-import { fits } from "../rules/limits.js";
+import { fits, LIMITS } from "../rules/limits.js";
 import { newest } from "../rules/window.js";
 import { verifyHeads } from "../verify/statement.js";
 import type { Watch } from "../wire/requests.js";
@@ -37,8 +37,10 @@ export async function watch(group: Group, parts: GroupParts, wanted: readonly Ha
     const { member } = await group.read(group.id, newest(0));
     if (member.profile.home !== home) throw new Refused("WrongHome");
   }
-  const first = offers ? await group.offers()[Symbol.asyncIterator]().next() : null;
-  return { ask, heads, streams, has_offers: first && !first.done };
+  if (!offers) return { ask, heads, streams, offers: null };
+  const page = [];
+  for await (const offer of group.offers()) if (page.push(offer) === LIMITS.offers) break;
+  return { ask, heads, streams, offers: hash.offers(page) };
 }
 
 export async function pushKey(user: User): Promise<Uint8Array> {

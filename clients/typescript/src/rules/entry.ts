@@ -27,14 +27,14 @@ export function circleOf(group: Hash, entry: Omit<Entry, "signature">): Hash {
 export function channelOf(group: Hash, entry: Omit<Entry, "signature">): Hash | null {
   const change = entry.content.kind === "Channel" ? entry.content.value : null;
   if (change?.kind !== "Create") return change?.channel ?? null;
-  return markedAsChannel(hash.circle(entryDigest(group, group, entry)), change.history);
+  return markedAsChannel(hash.channel([group, authorHash(entry)]), change.history);
 }
 
 export function entryHash(group: Hash, { stream, entry }: Addressed): Hash {
   return hash.signedEntry([entryDigest(group, stream, entry), entry.signature]);
 }
 
-export function authorHash(entry: Entry): Hash {
+export function authorHash(entry: Pick<Entry, "author" | "salt">): Hash {
   return hash.author([entry.author, hash.salt(entry.salt)]);
 }
 

@@ -66,6 +66,8 @@ export const hash = {
   settings: tagged(11, Settings),
   state: stateRoot,
   circle: tagged(13, Hash),
+  channel: tagged(13, pair(Hash, Hash)),
+  offers: tagged(13, list(struct({ circle: Hash, maker: Hash, expires: u32 }))),
   admission: tagged(14, struct({ group: Hash, stream: Hash, user: Key })),
   pass: tagged(110, struct({ group: Hash, stream: Hash, user: Key, until: u32 })),
   preview: tagged(111, PreviewTexts),

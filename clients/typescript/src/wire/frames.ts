@@ -20,7 +20,7 @@ import {
 import { Entry, Head, Header, Opening } from "./entries.js";
 import { Extension, growing, isCritical, short } from "./extensions.js";
 import { SealedMarkers, Vault } from "./keys.js";
-import { ChainPart, Hint } from "./records.js";
+import { Card, ChainPart, Hint } from "./records.js";
 import {
   Channel,
   Cover,
@@ -307,6 +307,7 @@ export const Frame = variants({
   Markers: { value: SealedMarkers },
   Later: { value: Extension },
   PushKey: { value: bytes },
+  Card: { value: signed(Card) },
 });
 export type Frame = Infer<typeof Frame>;
 

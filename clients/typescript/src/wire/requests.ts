@@ -127,7 +127,7 @@ export const Delivery = struct({ server: Key, group: Hash, tenure: u32, parcel: 
 const Cosignature = struct({ certificate: Certificate, signature: Signature });
 
 /** What is news in one group, after the `heads` that answered `ask`. */
-export const Watch = struct({ ask: Ask, heads: signed(Statement), streams: list(Hash), has_offers: option(bool) });
+export const Watch = struct({ ask: Ask, heads: signed(Statement), streams: list(Hash), offers: option(Hash) });
 export type Watch = Infer<typeof Watch>;
 
 export const WakeUp = struct({
@@ -174,5 +174,6 @@ export const Request = variants({
   DismissRiskingFork: { value: signed(Amendment) },
   PushKey: {},
   WakeUp: { value: signed(WakeUp) },
+  Card: {},
 });
 export type Request = Infer<typeof Request>;

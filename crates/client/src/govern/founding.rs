@@ -41,6 +41,18 @@ impl Group {
 const PLACES_MAX: u32 = 8;
 
 impl Client {
+    /// The home's card, with its present addresses. An application that stores those asks now and then, and
+    /// takes a card with a higher serial. Otherwise it loses a home that moves.
+    pub async fn home_card(&self) -> Result<guildhall_protocol::Card, Error> {
+        let home = self.account().ok_or(Error::NoHome)?;
+        match self.call(home, &Request::Card).await? {
+            Frame::Card(card) if card.value.hint.server == home.server() && card.is_valid() => {
+                Ok(card.value)
+            }
+            _ => Err(Error::Lied { server: home.server(), lie: Lie::Shape }),
+        }
+    }
+
     /// Claims `handle` at the user's home.
     pub async fn register(&self, handle: &str) -> Result<(), Error> {
         self.register_by(handle, Request::Register).await

@@ -62,7 +62,12 @@ pub(crate) struct Opened {
 impl Opener {
     /// Asks for no commit and no tail.
     pub fn bare() -> Self {
-        let modes = Modes { own: TailMode::Full, channels: Vec::new(), is_partial: false };
+        let modes = Modes {
+            own: TailMode::Full,
+            channels: Vec::new(),
+            is_partial: false,
+            known_offers: None,
+        };
         Self {
             channels: None,
             ..Self::resuming(|_, next| next, &BTreeMap::new(), (&modes, None), None)

@@ -335,6 +335,9 @@ async fn sync(account: &mut Account) -> Outcome {
     if untold.home.take_if(|error| is_overflow(error, groups.len())).is_some() {
         account.output.warn(OVERFLOW);
     }
+    if untold.home.is_none() && by_home.is_none() && by_group.is_none() {
+        account.ask_home_for_card().await;
+    }
     let rest = report(account, &groups, untold);
     by_group.or(by_home).map_or(rest, |error| Err(error.into()))
 }

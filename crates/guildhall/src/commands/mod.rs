@@ -234,6 +234,9 @@ impl Arguments {
                     account.prompt();
                 }
                 let outcome = command.run(&mut account).await;
+                if outcome.is_ok() {
+                    account.keep_up_with_home().await;
+                }
                 account.finish(outcome)
             }
         }

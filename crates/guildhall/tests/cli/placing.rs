@@ -130,7 +130,6 @@ fn after_one_of_the_last_two_is_lost_the_server_goes_on_with_all_that_was_saved(
 }
 
 #[test]
-#[should_panic(expected = "K1942: the user has lost their home")]
 fn a_user_follows_a_home_that_moves_one_replica_at_a_time() {
     let world = World::new();
     let mut home = Tables::new(&world);

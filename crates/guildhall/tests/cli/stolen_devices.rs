@@ -618,7 +618,6 @@ fn a_replacement_does_not_pass_over_a_group_whose_file_is_damaged() {
 }
 
 #[test]
-#[should_panic(expected = "K1945: the message is refused for good")]
 fn a_lost_channel_and_its_message_are_repeated_under_a_new_key() {
     let world = World::new();
     let mut ember = world.server("ember", 3);

@@ -63,8 +63,8 @@ impl Server {
             let tenure = chain.tenure(watch.heads.value.tenure).ok_or(Problem::UnknownGroup)?;
             claims.extend(watch.claim(&chain));
             let (group, record, heads) = (chain.group(), tenure.record, watch.followed());
-            let Watch { streams, has_offers, .. } = watch;
-            watches.push(Watched { group, record, heads, streams, has_offers });
+            let Watch { streams, offers, .. } = watch;
+            watches.push(Watched { group, record, heads, streams, offers });
         }
         self.check_signed(home, claims).await?;
         check_supported(first.log.switch_on(Sleeper::COMMAND_SET).await?)?;

@@ -72,7 +72,7 @@ impl Waker {
     async fn serve(self: Arc<Self>, sleeper: Sleeper) {
         let first = &self.watcher.replica.shards[0];
         let age_s = first.log.now().saturating_sub(sleeper.since);
-        let watch = |it| Box::pin(self.watcher.until_news(sleeper.user, it, age_s));
+        let watch = |it| Box::pin(self.watcher.until_news(sleeper.user, it));
         let left = Duration::from_secs(SLEEP_S_MAX.saturating_sub(age_s).into());
         if timeout(left, select_all(sleeper.watches.iter().map(watch))).await.map(drop).is_ok() {
             self.wake(&sleeper).await;

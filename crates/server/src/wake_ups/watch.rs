@@ -8,7 +8,7 @@ use guildhall_authority::Authority;
 use guildhall_home::Home;
 use guildhall_machine::Watched;
 use guildhall_protocol::{
-    Class, Frame, Head, Modes, Problem, PublicKey, Step, TailFrame, TailMode, decode_message,
+    Class, Frame, Head, Modes, Offer, Problem, PublicKey, Step, TailFrame, TailMode, decode_message,
 };
 use guildhall_replica::Replica;
 use guildhall_tail::Tail;
@@ -19,8 +19,6 @@ use tokio::time::{Instant, sleep};
 const ENDS_MAX: u32 = 4;
 const EARLY: Duration = Duration::from_secs(30);
 const PAUSE: Duration = Duration::from_secs(2);
-/// For so long after a device has asked, the offers that the user has are taken for those that it knows.
-const FRESH_S: u32 = 10;
 
 pub(super) struct Watcher {
     pub replica: Arc<Replica>,
@@ -37,13 +35,12 @@ enum End {
 }
 
 impl Watcher {
-    /// Returns when the device has a reason to look. It asked `age_s` ago.
-    pub async fn until_news(&self, user: PublicKey, watched: &Watched, age_s: u32) {
+    /// Returns when the device has a reason to look.
+    pub async fn until_news(&self, user: PublicKey, watched: &Watched) {
         let (mut heads, mut ends) = (watched.heads.clone(), 0);
-        let mut knows_offers = watched.has_offers == Some(true) && age_s <= FRESH_S;
         while ends < ENDS_MAX {
             let began = Instant::now();
-            match self.follow((user, watched), &mut heads, &mut knows_offers).await {
+            match self.follow((user, watched), &mut heads).await {
                 End::News => return,
                 End::Ended => ends = if began.elapsed() < EARLY { ends + 1 } else { 1 },
                 End::Waiting => {}
@@ -53,12 +50,7 @@ impl Watcher {
     }
 
     /// Moves `heads` on.
-    async fn follow(
-        &self,
-        (user, watched): (PublicKey, &Watched),
-        heads: &mut [Head],
-        knows_offers: &mut bool,
-    ) -> End {
+    async fn follow(&self, (user, watched): (PublicKey, &Watched), heads: &mut [Head]) -> End {
         let Some(known) = self.replica.known(watched.group) else { return End::Waiting };
         // After a loss the heads may be none of the group's.
         if !known.chain.continues(watched.record) {
@@ -90,9 +82,7 @@ impl Watcher {
                         .filter(|it| it.stream == moved.stream)
                         .for_each(|it| *it = moved);
                 }
-                Ok(Frame::Offers)
-                    if watched.has_offers.is_some() && !std::mem::take(knows_offers) =>
-                {
+                Ok(Frame::Offers) if watched.offers.is_some() => {
                     return End::News;
                 }
                 _ => {}
@@ -102,12 +92,13 @@ impl Watcher {
     }
 }
 
-fn modes(Watched { streams, .. }: &Watched) -> Modes {
+fn modes(Watched { streams, offers, .. }: &Watched) -> Modes {
     let channels = streams.iter().filter(|it| it.is_channel()).map(|it| (*it, TailMode::Messages));
     let mut channels = Vec::from_iter(channels);
     let own = if channels.len() < streams.len() { TailMode::Messages } else { TailMode::Heads };
     channels.sort_by_key(|(channel, _)| *channel);
-    Modes { own, channels, is_partial: true }
+    let known_offers = offers.filter(|it| *it != Offer::digest(&[]));
+    Modes { own, channels, is_partial: true, known_offers }
 }
 
 /// Whether `frame` has a message that is not purged, by another than `user`.

@@ -32,7 +32,12 @@ fn of_case(name: &str) -> &'static crate::cases::Exchange {
 fn wake_up(group: &Authority) -> WakeUp {
     let ask = group.ask("ada", Operation::check(&[])).value;
     let heads = group.answer(&ask).statement().unwrap().clone();
-    let watches = vec![Watch { ask, heads, streams: vec![group.main()], has_offers: Some(false) }];
+    let watches = vec![Watch {
+        ask,
+        heads,
+        streams: vec![group.main()],
+        offers: Some(guildhall_protocol::Offer::digest(&[])),
+    }];
     let endpoint = "https://push.example/7".into();
     WakeUp { user: id("ada"), home: id("home"), endpoint, watches, certificate: None }
 }
@@ -118,6 +123,7 @@ pub fn requests() -> Vec<Request> {
         handing,
         Request::Attest(attestation().value.nonce),
         Request::PushKey,
+        Request::Card,
         Request::WakeUp(key("ada").sign(wake_up(&moved))),
         Request::Reached(attestation()),
         Request::Endorse(key("olga").sign(Endorsement {
@@ -193,6 +199,7 @@ fn frames() -> Vec<Frame> {
         &[
             Frame::Renew,
             Frame::PushKey(vec![4; 65].into()),
+            Frame::Card(key("server 0").sign(card()).into()),
             Frame::Done,
             Frame::Vault(vault()),
             Frame::Markers(guildhall_protocol::SealedMarkers {

@@ -91,6 +91,38 @@ fn a_follower_of_a_channel_that_a_loss_takes_is_told_and_goes_on() {
 }
 
 #[test]
+fn a_lost_channel_that_is_made_again_much_later_takes_every_members_lost_messages() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (bob, ada) = (scene.member().await, scene.user());
+        let mut session = scene.join(&ada).await;
+        let meanwhile = async {
+            let gone = scene.channel(Policy::Full).await;
+            session.follow(gone, None, 10).unwrap();
+            let position = bob.group.send_text(gone, "lost").await.unwrap().position();
+            reach(&mut session, gone, position).await;
+            gone
+        };
+        let gone = scene.losing(meanwhile).await;
+        sleep(seconds(600)).await;
+        for group in [&scene.owner, &bob.group] {
+            group.snapshot().await.unwrap();
+            for lost in group.lost() {
+                group.repeat(&lost).await.expect("K1945");
+            }
+        }
+        let position = scene.post(gone, "new").await;
+        assert_eq!(read_texts(&bob, gone).await, ["lost", "new"]);
+        ada.group.follow(gone).unwrap();
+        drop(session);
+        let mut session = ada.group.resume(&<_>::default()).await.unwrap();
+        let events = reach(&mut session, gone, position).await;
+        assert_eq!(texts(&delivered(&events, gone)), ["lost", "new"]);
+        scene.owner.audit(gone, 1, |_| {}).await.unwrap();
+    });
+}
+
+#[test]
 fn a_backup_has_the_channels() {
     run(async {
         let scene = Scene::new(Policy::Full).await;

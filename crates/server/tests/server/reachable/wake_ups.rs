@@ -82,6 +82,30 @@ async fn sleeper(scene: &Scene, home: &Site) -> User {
 }
 
 #[test]
+fn a_user_with_offers_is_woken_by_each_further_one_and_by_no_change_of_leader() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.site("home").await;
+        let (service, user) = (Service::at(&home), sleeper(&scene, &home).await);
+        // Another of their devices reads all along.
+        let _session = user.group.resume(&<_>::default()).await.unwrap();
+        let offer = async || scene.owner.add(scene.circle(&[]).await, user.id).await.unwrap();
+        offer().await;
+        let watch = user.group.watch(&[], true).await.unwrap();
+        offer().await;
+        user.group.client().wake_for(PHONE, vec![watch]).await.unwrap();
+        assert_eq!(service.count().await, 1, "K2023: an offer is missed");
+
+        doze(&user, PHONE, &[]).await.unwrap();
+        assert_eq!(service.count().await, 0);
+        home.crash(home.leader());
+        assert_eq!(service.count().await, 0, "K2023: woken in vain");
+        offer().await;
+        assert_eq!(service.count().await, 1);
+    });
+}
+
+#[test]
 fn only_another_members_message_in_a_chosen_stream_or_an_offer_wakes_and_only_once() {
     for is_at_authority in [false, true] {
         run(async {
