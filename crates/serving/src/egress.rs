@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::{FutureExt, StreamExt, stream};
-use guildhall_flow::{FairQueue, Flow, LATE_AFTER, LinkRate};
+use guildhall_flow::{FairQueue, Flow, LATE_AFTER, LinkRate, OVERDUE_AFTER};
 use guildhall_host::{Probe, Response};
 use guildhall_protocol::limits::{FIRST_STATUS, IDLE_STATUS_REPEAT, STATUS_PERIOD};
 use guildhall_protocol::{Frame, GroupId, Open, Operation, Request, Status};
@@ -224,14 +224,18 @@ impl Paced {
         let (now, (probe, due)) = (Instant::now(), &mut self.probe);
         if now >= *due
             && self.egress.state.lock().rate.wants_probe(now.into_std())
-            && let Some(outcome) = probe.watch(LATE_AFTER)
+            && let Some((early, last)) = probe.watch(LATE_AFTER).zip(probe.watch(OVERDUE_AFTER))
         {
             *due = now + PROBE_GAP;
             let (egress, began_clear) = (self.egress.clone(), self.began_clear);
-            tokio::spawn(outcome.map(move |is_prompt| {
-                let span = (now.into_std(), Instant::now().into_std());
-                is_prompt.inspect(|it| egress.state.lock().rate.probed(span, *it, began_clear));
-            }));
+            let span = move || (now.into_std(), Instant::now().into_std());
+            tokio::spawn(async move {
+                let is_late = !early.await?;
+                egress.state.lock().rate.take_late(span(), is_late, began_clear);
+                let is_overdue = !last.await?;
+                egress.state.lock().rate.take_overdue(span(), is_overdue, began_clear);
+                Some(())
+            });
         }
         self.sending(frame)
     }
