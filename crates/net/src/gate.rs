@@ -234,8 +234,11 @@ impl Gate {
             (self.places(peer)?, self.limits.request_timeout)
         };
         let body = self.read(route, (trusted, time_limit), body).await?;
-        if peer.is_marked.swap(false, Relaxed) {
-            Crowd::of(&body).inspect(|crowd| self.handshakes.note(*crowd));
+        if peer.is_marked.swap(false, Relaxed)
+            && let Some(crowd) = Crowd::of(&body)
+        {
+            self.handshakes.note(crowd);
+            peer.seat.join(crowd);
         }
         let probe = peer.account.socket().filter(|_| caller.is_none()).and_then(|it| it.probe());
         let request = Incoming { origin: peer.origin.clone(), probe, caller, route, body };

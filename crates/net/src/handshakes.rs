@@ -103,6 +103,12 @@ pub(crate) struct Line {
     crowd: Option<CrowdsLine>,
 }
 
+impl Line {
+    pub fn crowd(&self) -> Option<Crowd> {
+        self.flow.key
+    }
+}
+
 /// One listener's lines.
 pub(crate) struct Handshakes {
     room: Room,
@@ -147,7 +153,13 @@ impl Handshakes {
     }
 
     pub fn line_of(&self, claim: Claim) -> Line {
-        let find = |mark| self.crowds.lock().iter().find(|(it, _)| it.has(mark)).cloned();
+        // One whose callers are all turned away must be kept in mind too.
+        let find = |mark| {
+            let crowds = &mut *self.crowds.lock();
+            let found = crowds.remove(crowds.iter().position(|(it, _)| it.has(mark))?)?;
+            crowds.push_front(found.clone());
+            Some(found)
+        };
         let (class, crowd) = match claim {
             Claim::Log => (0, None),
             Claim::Server => (1, None),

@@ -4,6 +4,8 @@
 //! is closed to make room, the longest idle first. Those of replicas and of servers that the handler
 //! knows never are. Nor is a user's with an open call, but users cannot take the last places.
 //!
+//! Nor can one group's crowd take the last places of users.
+//!
 //! Any but a replica's is closed if the memory is full of unsent bytes, and it would hold its own longest.
 
 use std::collections::{BTreeMap, HashMap};
@@ -14,6 +16,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use guildhall_host::{Connected, Handler, Origin, Origins, Pacer, ServerKey};
+use guildhall_protocol::Crowd;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
@@ -26,6 +29,9 @@ use crate::unsent::{Account, Unsent};
 /// Three replicas, each with full pools on three lanes. A known server's further connections count
 /// as a stranger's.
 const KEPT_PER_SERVER_MAX: usize = 3 * 3 * 2 * CONNECTIONS_MAX;
+
+/// A group's crowd leaves one place free for each such number that it holds, so one alone stops at 7/8.
+const HELD_PER_FREE: usize = 7;
 
 /// A listener says at most this often that it refuses connections.
 const WARN_PAUSE: Duration = Duration::from_secs(60);
@@ -48,6 +54,7 @@ struct Table {
     connecting: BTreeMap<u64, u64>,
     strangers: BTreeMap<u64, u64>,
     kept: HashMap<ServerKey, usize>,
+    crowds: BTreeMap<Crowd, usize>,
     /// The addresses that have met their quota since their connections were last looked at, and when that was.
     crowded: (std::collections::HashSet<IpAddr>, Option<Instant>),
     /// Numbers both seats and uses.
@@ -63,6 +70,7 @@ struct Holder {
     account: Account,
     origin: Option<Origin>,
     counted: Option<Connected>,
+    crowd: Option<Crowd>,
 }
 
 /// What is known of a caller.
@@ -127,6 +135,7 @@ impl Table {
             Standing::Silent | Standing::Server(_) => _ = self.strangers.insert(holder.used, seat),
             Standing::Kept(key) => *self.kept.entry(key).or_default() += 1,
         }
+        holder.crowd.inspect(|crowd| *self.crowds.entry(*crowd).or_default() += 1);
         self.seats.insert(seat, holder);
     }
 
@@ -140,6 +149,11 @@ impl Table {
             && let Some(count @ 2..) = self.kept.remove(&key)
         {
             self.kept.insert(key, count - 1);
+        }
+        if let Some(crowd) = holder.crowd
+            && let Some(count @ 2..) = self.crowds.remove(&crowd)
+        {
+            self.crowds.insert(crowd, count - 1);
         }
         Some(holder)
     }
@@ -165,6 +179,7 @@ impl Connections {
                 account,
                 origin: self.3.of(from),
                 counted: None,
+                crowd: None,
             },
         );
         metrics::gauge!("guildhall_connections").increment(1);
@@ -228,6 +243,28 @@ impl Seat {
 
     pub fn prove(&self, standing: Standing) {
         self.table().update(self.1, |_| standing);
+    }
+
+    /// Counts it among those of `crowd`.
+    pub fn join(&self, crowd: Crowd) {
+        let (table, crowd) = (&mut *self.table(), Some(crowd).filter(|it| it.group.is_some()));
+        table
+            .remove(self.1)
+            .into_iter()
+            .for_each(|it| table.insert(self.1, Holder { crowd, ..it }));
+    }
+
+    /// Whether `crowd`, with this one more, leaves other users their part of `limit`.
+    pub fn fit_crowd(&self, crowd: Crowd, limit: usize, refusals: &Refusals) -> bool {
+        self.join(crowd);
+        let table = self.table();
+        let left_free = table.crowds.get(&crowd).map_or(0, |held| held / HELD_PER_FREE);
+        let busy = table.seats.len() - table.idle_users.len() - table.strangers.len();
+        let fits = left_free == 0 || busy + left_free < limit;
+        if !fits {
+            refusals.note_limit(limit - limit / (HELD_PER_FREE + 1), "one group's connections");
+        }
+        fits
     }
 
     /// Keeps a backlog out of the kernel, and lets the account see how fast the caller takes it.

@@ -179,6 +179,9 @@ impl Server {
         let line = lines.line_of(claim);
         if is_user {
             let limit = self.gate.limits.for_users();
+            if line.crowd().is_some_and(|crowd| !seat.fit_crowd(crowd, limit, &self.refusals)) {
+                return Err(turn_away(&socket));
+            }
             let terms = (limit, lines.is_long(&line));
             if !Box::pin(seat.fit_user(terms, &*self.gate.handler, &self.refusals)).await {
                 return Err(turn_away(&socket));

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 
-use guildhall_host::{Lane, Net, Stage};
+use guildhall_host::{Lane, Net, NetError, Stage};
 use guildhall_net::Limits;
 use guildhall_protocol::{GroupId, Request};
 
@@ -29,5 +29,27 @@ async fn other_groups_users_pass_a_crowd_whose_group_has_a_backlog() {
     server.script.has_backlog.store(false, SeqCst);
     for call in crowd {
         assert!(soon(call).await.unwrap().is_ok());
+    }
+}
+
+#[tokio::test]
+async fn one_groups_tails_leave_an_eighth_of_the_users_places_to_others() {
+    let server = Server::start(Limits { connections_max: 128, ..Limits::default() });
+    server.script.holds_all.store(true, SeqCst);
+    let follow = async |group| {
+        let request = Request::Chain { group: GroupId(group), known: 0, last: None };
+        soon(user().call(server.call(request.to_bytes()))).await
+    };
+    let mut tails = Vec::new();
+    let refusal = loop {
+        match follow(CROWDED).await {
+            Ok(tail) => tails.push(tail),
+            Err(error) => break error,
+        }
+    };
+    assert_eq!((tails.len(), refusal), (104, NetError::Crowded));
+    for other in 100..110 {
+        tails.push(follow([other; 32]).await.unwrap());
+        assert_eq!(follow(CROWDED).await.err(), Some(NetError::Crowded));
     }
 }

@@ -34,6 +34,8 @@ pub const TRICKLE_BYTES: usize = 2000;
 pub struct Script {
     pub handled: AtomicUsize,
     pub has_backlog: AtomicBool,
+    /// Any request is answered as a tail is.
+    pub holds_all: AtomicBool,
     pub flooded_bytes: AtomicUsize,
     /// Each open response holds a clone.
     open: Arc<()>,
@@ -75,6 +77,7 @@ impl Handler for Script {
                 Bytes::from_static(&[7; FLOOD_CHUNK_BYTES])
             })
             .boxed(),
+            _ if self.holds_all.load(SeqCst) => one(request.body).chain(stream::pending()).boxed(),
             _ => one(request.body).boxed(),
         };
         response.inspect(move |_| drop(open.clone())).boxed()
