@@ -123,14 +123,14 @@ fn verdict(group: &Group, verifier: Verifier, ask: &Ask, frame: Frame) -> Result
 }
 
 /// A request that has already expired: its refusal is the cheapest signed time there is.
-pub(crate) struct TimeProbe;
+pub(crate) struct TimeProbe(pub Routing);
 
 impl Question for TimeProbe {
     type Sent = Ask;
     type Answer = ();
 
     fn routing(&self) -> Routing {
-        Routing::Routine
+        self.0
     }
 
     fn request(
@@ -179,7 +179,7 @@ impl Group {
 
     /// Gets the authority's signed time, which shows that it is serving.
     pub(crate) async fn probe(&self) -> Result<Time, Error> {
-        self.exchange(&mut TimeProbe).await?;
+        self.exchange(&mut TimeProbe(Routing::Routine)).await?;
         Ok(self.guess_time())
     }
 }

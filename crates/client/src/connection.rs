@@ -11,10 +11,12 @@ use guildhall_protocol::limits::{IDLE_STATUS_PERIOD, IDLE_STATUS_REPEAT, STATUS_
 use guildhall_protocol::{Request, Status};
 use tokio::time::{sleep, timeout};
 
+use crate::ask::TimeProbe;
 use crate::dispatcher::Ticket;
 use crate::error::Fault;
 use crate::group::Group;
 use crate::parallel::spawn;
+use crate::question::Routing;
 use crate::router::{Decision, Failure, News, Way};
 
 pub(crate) type Received = Result<Option<Bytes>, NetError>;
@@ -68,7 +70,9 @@ impl Connection {
                 None => {
                     self.link.avoid(self.reply.replica);
                     let group = group.clone();
-                    self.doubt = Some((bytes, spawn(async move { drop(group.probe().await) })));
+                    let test =
+                        async move { drop(group.exchange(&mut TimeProbe(Routing::Test)).await) };
+                    self.doubt = Some((bytes, spawn(test)));
                 }
             }
         }

@@ -30,7 +30,9 @@ impl Routing {
     fn purpose(self) -> Option<Purpose> {
         match self {
             Self::Live | Self::Direct => Some(Purpose::Live),
-            Self::Routine | Self::Reopen | Self::Gap | Self::History => Some(Purpose::Upkeep),
+            Self::Routine | Self::Test | Self::Reopen | Self::Gap | Self::History => {
+                Some(Purpose::Upkeep)
+            }
             Self::Check { is_first: true } => Some(Purpose::FirstCheck),
             Self::Check { is_first: false } => Some(Purpose::Check),
             Self::Order | Self::Patient => None,

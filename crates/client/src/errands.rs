@@ -15,7 +15,7 @@ use crate::ask::TimeProbe;
 use crate::attempt::Attempt;
 use crate::error::{Fault, Incident};
 use crate::group::Group;
-use crate::question::Setback;
+use crate::question::{Routing, Setback};
 use crate::router::{Decision, Event, Ms, Outcome, Way};
 use crate::state::time::Moment;
 
@@ -90,7 +90,7 @@ impl Group {
 
     pub(crate) async fn try_way(&self, way: Way, deadline: Instant) -> Outcome {
         let attempt = Attempt::new(self, way, None);
-        let probe = &mut TimeProbe;
+        let probe = &mut TimeProbe(Routing::Routine);
         let outcome = timeout_at(deadline, attempt.run(&probe.into(), &|| Some(deadline))).await;
         let signs = attempt.signs.into_inner();
         let Some(link) = signs.link else { return Outcome::Failed };
@@ -98,7 +98,9 @@ impl Group {
             Ok(Ok(_)) => (Outcome::Answered, None),
             Ok(Err(Setback::Fault(fault))) => (outcome_of(&fault), Some(fault)),
             Ok(Err(_)) => (Outcome::Failed, None),
-            Err(_) if signs.has_spoken => (Outcome::Waiting, signs.doubt),
+            Err(_) if signs.has_spoken || link.is_in_line(Lane::Live) => {
+                (Outcome::Waiting, signs.doubt)
+            }
             Err(_) => {
                 link.avoid(link.replica());
                 (Outcome::Silent, Some(Fault::Silent))

@@ -63,9 +63,8 @@ impl<'a> Exchange<'a> {
         let (group, limit) = (self.group, Some(self.group.client().options().time_limit));
         let routing = question.routing();
         let (kind, limit) = match routing {
-            Routing::Live | Routing::Routine | Routing::Check { .. } | Routing::History => {
-                (Kind::Plain, limit)
-            }
+            Routing::Live | Routing::Routine | Routing::History => (Kind::Plain, limit),
+            Routing::Test | Routing::Check { .. } => (Kind::Upkeep, limit),
             // A probe cannot tell a home that holds a page from one that waits its turn at a busy
             // authority, and a crowd that goes direct fetches what its homes would share.
             Routing::Gap => (Kind::Gap, limit.map(|limit| limit.saturating_add(limit / 2))),

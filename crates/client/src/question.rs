@@ -13,6 +13,8 @@ pub(crate) enum Routing {
     Live,
     /// Live, and for the library's own sake, such as for the time.
     Routine,
+    /// As `Routine`, to find out why a tail is silent.
+    Test,
     /// A session's spot check.
     Check {
         is_first: bool,

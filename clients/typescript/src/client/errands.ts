@@ -98,6 +98,7 @@ export class Errands {
       (options) => this.time(home, { ...options, isInterim }, limitMs),
       limitMs,
       never(),
+      this.router.user.home ?? undefined,
     );
     spoken.abort();
     this.checkErrors = errors;

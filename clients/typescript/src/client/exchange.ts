@@ -171,7 +171,7 @@ export class Exchange<T> {
         const test = (signal: AbortSignal) => {
           fellSilent();
           link.avoid(address);
-          return router.exchange("live", { signal, purpose: "Upkeep" }, router.askTime).then(
+          return router.exchange("live", { signal, kind: "Upkeep", purpose: "Upkeep" }, router.askTime).then(
             ({ hangUp }) => hangUp(),
             () => {},
           );

@@ -242,6 +242,7 @@ export async function runErrand(errand: Errand, limitMs: number, signal: AbortSi
       signal,
     );
     if (isDone) return { outcome: "Answered", errors: [] } as const;
+    if (link?.isInLine()) heard();
     return { outcome, errors: [new CallFailed(`${link?.addresses}`, "no answer")] };
   } catch (error) {
     const errors = error instanceof Unreachable ? error.errors : [new CallFailed(`${link?.addresses}`, error)];

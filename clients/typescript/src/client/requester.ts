@@ -112,6 +112,11 @@ export class Requester {
     return this.router.isRelayed;
   }
 
+  /** The more members a group has, the more slowly its tails leave a dead home. */
+  noteSize(members: bigint): void {
+    this.router.tell({ type: "Counted", members: Number(members) });
+  }
+
   /** Whether answers have rested on vouches, with no home to tell of a handoff. */
   get restsOnVouches(): boolean {
     return this.router.corroboration.hasTakenVouch && !this.router.isRelayed;

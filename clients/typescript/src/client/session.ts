@@ -418,6 +418,7 @@ export class Follower {
   ): AsyncGenerator<Pending, boolean> {
     const { cursors } = this;
     this.spotChecks.settle();
+    this.parts.requester.noteSize(snapshot.streams[0]?.state.members ?? 0n);
     this.isSilent = false;
     yield* this.setUpstreamDown(false);
     // The group may have moved on since the snapshot, which must not look like going back.

@@ -29,6 +29,8 @@ export class Request {
   isHomeUnwell = false;
   /** The server is silent, and from then on that is acted on. */
   silentAt = Infinity;
+  /** It waits in the authority's line. */
+  isInLine = false;
   /** The authority was not found where it was sought. */
   isLost = false;
   /** Ways that have refused it for good. */
@@ -64,6 +66,11 @@ export class Request {
     return this.began + Math.floor(Math.min(this.limit, HOLD_MAX) / 2);
   }
 
+  /** Whether it goes by the group's `Turn`. */
+  get canWait(): boolean {
+    return this.kind === "Reopen" || (this.kind === "Upkeep" && (this.way === "Direct" || this.silentAt < Infinity));
+  }
+
   /** A request gets a few tries within its time limit, however long the outage. */
   get pauseMax(): number {
     return Math.min(PAUSE_MAX, Math.floor(this.limit / 2));
@@ -82,7 +89,7 @@ export class Request {
     const sooner = this.kind === "Gap" ? 0 : this.grace;
     if (this.limit < Infinity) this.heldAt = step.after([part(60), part(70)]) - sooner;
     else this.heldAt = way === "Home" ? step.after(FAILOVER) : Infinity;
-    [this.leaveAt, this.isHomeUnwell] = [Infinity, false];
+    [this.leaveAt, this.isHomeUnwell, this.isInLine] = [Infinity, false, false];
   }
 
   /** The authority may have come back this moment, so an honest home gets the time to find that out too. */
@@ -97,6 +104,8 @@ export class Request {
   hear(now: number, bytes: number): void {
     const time = this.limit < Infinity ? Math.min(Math.floor(bytes / BYTES_PER_MS), this.limit - this.earned) : 0;
     this.leaveAt += time;
+    // A home could otherwise put a spot check off by falling silent again and again.
+    if (this.kind === "Upkeep") this.kind = "Plain";
     // A home that is sending the answer waits for no authority, so it has its grace before the probe.
     if (this.earned + time >= ANSWER_BEGUN && this.kind !== "Gap" && this.heldAt > now && this.heldAt < Infinity)
       [this.heldAt, this.grace] = [this.heldAt + this.grace, 0];
@@ -124,7 +133,7 @@ export class Request {
     return step.hasCome(this.silentAt) || step.hasCome(this.heldAt);
   }
 
-  isStuck(step: Step): boolean {
+  isFailing(step: Step): boolean {
     return this.way === "Direct" && (this.isLost || this.isDoubted(step));
   }
 }

@@ -18,6 +18,7 @@ import {
   share,
   type Way,
 } from "./step.js";
+import { Turn } from "./turn.js";
 
 /** How long a home is left alone after a fault that waiting is unlikely to mend. */
 const LONG_REST: Span = [600_000, 660_000];
@@ -52,6 +53,9 @@ export class Route {
   isLocated = false;
   /** For this group alone. */
   detour: Detour | null = null;
+  readonly turn = new Turn();
+  /** The last answer came direct, so the user has left the home already. */
+  wasDirect = false;
   /** Since a call was answered. All requests share it, or in a long outage each would begin with quick tries again. */
   failures = 0;
   streak = { count: 0, began: 0 };
@@ -86,12 +90,15 @@ export class Route {
     [request.heldAt, request.silentAt, request.leaveAt, this.failures] = [Infinity, Infinity, Infinity, 0];
     if (way === "Home") [this.probes, this.vouched.count] = [{ failed: 0, silentDue: 0, heldDue: 0 }, 0];
     [this.hasSearched, this.excusedSince] = [false, null];
+    this.turn.clear();
+    this.wasDirect = way === "Direct";
     if (way === "Direct") this.crowded = { count: 0, due: 0 };
     this.hasOutrunHome &&= way !== "Home";
     if (!this.all.some(({ isLost }) => isLost)) this.restartSearch(step);
   }
 
   overloaded(step: Step, request: Request): void {
+    request.isInLine = request.way === "Direct";
     this.excusedSince ??= step.now;
     // A line is unsigned, and may be a former authority's.
     const isBelieved = request.way === "Home" || this.hasSearched;
@@ -110,6 +117,7 @@ export class Route {
         request.excusedUntil = 0;
       }
     } else if (failure === "Crowded" && way === "Direct") {
+      this.turn.draw(step);
       // A crowd that came back sooner would leave the authority no time for those whom it has let in.
       const gap = 4000 << Math.min(this.crowded.count, 3);
       if (step.now >= this.crowded.due)
@@ -117,7 +125,8 @@ export class Route {
     } else if (failure === "Declined" || failure === "Lied") request.barred.add(way);
     else if (failure === "Disowned") request.barred.add("Home").add("Direct");
     else due = step.afterBackoff(++this.failures, pauseMax);
-    [request.state, request.at, request.silentAt] = ["Due", due, Infinity];
+    [request.state, request.at, request.silentAt, request.isInLine] = ["Due", due, Infinity, false];
+    if (way === "Direct") this.turn.called(step);
     if (typeof failure === "object" || failure === "Unavailable" || failure === "Crowded") request.hope = due;
     else if (way === "Direct") request.isLost = true;
     // A home holds requests through the authority's outages, so this one is its own.
@@ -141,7 +150,12 @@ export class Route {
       this.streak = goesOn ? { count: count + 1, began } : { count: 1, began: step.now };
       if (goesOn && count >= STREAK.free && step.now > began + STREAK.most) rest ??= REST;
     }
-    if (way === "Home" && rest) this.detour = detour(step, rest, failure === "CutOff" ? step : "Fault");
+    if (way === "Home" && rest) this.leave(detour(step, rest, failure === "CutOff" ? step : "Fault"));
+  }
+
+  private leave(detour: Detour): void {
+    this.detour = detour;
+    this.turn.clear();
   }
 
   relocate(step: Step, isLocated: boolean): void {
@@ -175,6 +189,7 @@ export class Route {
   /** The authority cannot be reached from here either, so it may be somewhere else by now. */
   probeFailed(step: Step): void {
     const failed = this.probes.failed + 1;
+    this.turn.called(step);
     this.probes = { failed, silentDue: step.afterBackoff(failed), heldDue: step.after(PROBE_GAP) };
     for (const request of this.all) if (request.isDoubted(step)) request.isLost = true;
   }
@@ -185,6 +200,7 @@ export class Route {
     search.source = isLast ? 0 : search.source + 1;
     if (!isLast) return;
     this.hasSearched = true;
+    this.turn.searched(step);
     const gap = roundGap(search.rounds++);
     search.due = this.isLocated ? step.after(gap) : step.afterBackoff(search.rounds);
     for (const request of this.all) {
@@ -195,7 +211,7 @@ export class Route {
 
   /** Whether the home is silent, and whether it has held a request for too long. */
   doubts(step: Step): { isSilent: boolean; isHeld: boolean } {
-    const atHome = this.all.filter(({ way }) => way === "Home");
+    const atHome = this.all.filter((it) => it.way === "Home" && step.hasCome(this.turn.toCall(it)));
     const haveCome = (moment: "silentAt" | "heldAt") => atHome.filter((it) => step.hasCome(it[moment])).length > 0;
     return { isSilent: haveCome("silentAt"), isHeld: haveCome("heldAt") };
   }
@@ -203,7 +219,7 @@ export class Route {
   /** Sends each request that is due the way that it should go now. `away` is the whole client's. */
   send(step: Step, hasHome: boolean, away: Detour | null): void {
     const first = this.all.reduce((first, { leaveAt }) => Math.min(first, leaveAt), Infinity);
-    if (step.hasCome(first)) this.detour ??= detour(step, REST, "Delay");
+    if (step.hasCome(first) && !this.detour) this.leave(detour(step, REST, "Delay"));
     const left = this.detour ?? away;
     const usual = hasHome && !left ? "Home" : "Direct";
     this.isStuck = false;
@@ -211,16 +227,18 @@ export class Route {
       if (step.hasCome(request.deadline)) this.end(step, id, "Fail");
       else if (request.state === "Open" && request.way !== usual) this.end(step, id, "Reopen");
       if (request.state === "Open" || !this.requests.has(id)) continue;
-      if (request.kind === "Direct" && this.isLocated && request.isStuck(step)) request.kind = "Plain";
+      if (request.kind === "Direct" && this.isLocated && request.isFailing(step)) request.kind = "Plain";
       const way = request.kind === "Direct" || request.barred.has("Home") ? "Direct" : usual;
       if (way !== request.way) request.turn(step, way);
+      const ownTurn = way === "Direct" ? this.turn.toCall(request) : 0;
       if (request.state === "Due") {
         // All requests share the wait, or each new one would dial at once.
         const isCrowded = way === "Direct" && step.now < this.crowded.due;
         const due = isCrowded ? Math.max(request.at, this.crowded.due) : request.at;
         if (isCrowded && this.hasSearched) request.excuse(due + EXCUSE);
         const spread = request.kind === "Reopen" ? SPREAD.tail : SPREAD.request;
-        const turn = typeof left?.cause === "object" ? left.cause.now + share(spread, left.cause.random) : 0;
+        const shared = typeof left?.cause === "object" ? left.cause.now + share(spread, left.cause.random) : 0;
+        const turn = Math.max(shared, ownTurn);
         const isBlocked = way === "Direct" && (!this.isLocated || request.barred.has(way));
         const isItsTurn = step.hasCome(turn);
         request.hope = Math.max(request.hope, turn);
@@ -231,7 +249,8 @@ export class Route {
           step.decide({ type: "Send", request: id, way });
         }
       }
-      if (request.isStuck(step)) this.isStuck = true;
+      const isKeptOut = ownTurn > 0 || (way === "Direct" && this.crowded.count > 0);
+      if (request.isFailing(step) || request.isInLine || isKeptOut) this.isStuck = true;
     }
   }
 
@@ -242,7 +261,8 @@ export class Route {
     const isProbeDue =
       !this.errand && ((isSilent && step.hasCome(probes.silentDue)) || (isHeld && step.hasCome(probes.heldDue)));
     if (isProbeDue && !this.isLocated) this.probeFailed(step);
-    const isLost = this.isStuck || this.all.some(({ isLost }) => isLost);
+    const lost = this.all.filter((it) => it.isLost || (it.state !== "Open" && it.isFailing(step)));
+    const isLost = lost.filter((it) => step.hasCome(this.turn.toSearch(it))).length > 0;
     if (this.errand && !(this.errand === "Search" ? isLost : isSilent || isHeld)) this.cancel(step);
     if (!isLost) search.source = 0;
     if (!this.errand && isLost && step.hasCome(search.due)) {

@@ -4,10 +4,12 @@
 
 import { Request } from "./request.js";
 import { afterAnswer, type Detour, detour, Route, STREAK } from "./route.js";
-import { type Event, errandLimit, type Outcome, REST, Step } from "./step.js";
+import { type Event, errandLimit, type Outcome, REST, type Span, Step } from "./step.js";
 
 /** Requests that go direct have the home checked sooner, but no more often than this. */
 const CHECK_GAP = 1000;
+/** Between checks of a dead home, for a user who is not getting through without it. */
+const VIGIL: Span = [1000, 4000];
 
 export class Router {
   /** By ascending group. */
@@ -16,8 +18,8 @@ export class Router {
   private away: Detour | null = null;
   /** The group that the one check of the home is under way for. */
   private checking: number | null = null;
-  /** The earliest next check for a request's sake, and the next in any case. */
-  private checkDue = { wanted: 0, regular: 0 };
+  /** The earliest next check for a new request's sake, for one that is stuck, and in any case. */
+  private checkDue = { wanted: 0, stuck: 0, regular: 0 };
 
   constructor(
     private readonly hasHome: boolean,
@@ -52,6 +54,10 @@ export class Router {
     return (this.away ?? route.detour) !== null;
   }
 
+  private get isAnyStuck(): boolean {
+    return [...this.routes.values()].some((route) => route.isStuck);
+  }
+
   private begin(step: Step, route: Route, { request, kind, limit }: Extract<Event, { type: "Begin" }>): void {
     // With nothing under way the home was not checked, so it gets the benefit of the doubt.
     const hasLapsed = (it: Detour | null) => it && kind !== "Reopen" && step.now >= it.until;
@@ -59,6 +65,8 @@ export class Router {
     if (hasLapsed(route.detour) && route.requests.size === 0) route.detour = null;
     const over = route.streak.count - STREAK.free;
     const due = kind === "Reopen" && over > 0 ? step.afterBackoff(over) : step.now;
+    const isLeaving = this.hasHome && !route.wasDirect && !route.detour;
+    if (isLeaving && (kind === "Reopen" || kind === "Upkeep")) route.turn.draw(step);
     const way = this.hasHome && !this.isAway(route) && kind !== "Direct" ? "Home" : "Direct";
     route.requests.set(request, new Request(step, kind, limit ?? Infinity, way, due));
     // The server that is called may be a former authority, and the home may know.
@@ -88,6 +96,7 @@ export class Router {
     else if (event.type === "Call") this.called(step, route, event);
     else if (event.type === "End") route.requests.delete(event.request);
     else if (event.type === "Moved") route.relocate(step, event.is_located);
+    else if (event.type === "Counted") route.turn.count(event.members);
     else if (event.type === "Hinted") route.restartSearch(step);
     else if (event.type === "Mended") route.detour = null;
     else if (event.type === "Checked" && this.checking === step.group) this.checked(step, route, event.outcome);
@@ -115,19 +124,19 @@ export class Router {
     this.checking = null;
     this.putOffCheck(step);
     route.homeMayHelp = outcome === "Waiting" || outcome === "Silent";
-    const unlessOver = (it: Detour | null) => (it && !route.isStuck && step.now < it.until ? it : null);
+    const unlessOver = (it: Detour | null, isStuck: boolean) => (it && !isStuck && step.now < it.until ? it : null);
     if (outcome === "Answered") {
-      [this.away, route.detour] = [unlessOver(this.away), unlessOver(route.detour)];
+      [this.away, route.detour] = [unlessOver(this.away, this.isAnyStuck), unlessOver(route.detour, route.isStuck)];
       // A check that came too early must not put the return off.
       this.checkDue.regular = Math.min(this.checkDue.regular, (this.away ?? route.detour)?.until ?? Infinity);
     } else if (outcome === "Waiting") {
       // An outage of the authority is waited out at the home.
-      this.away = route.isStuck ? null : this.away;
+      this.away = this.isAnyStuck ? null : this.away;
     } else if (this.away) step.decide({ type: "Close", way: "Home" });
   }
 
   private putOffCheck(step: Step): void {
-    this.checkDue = { wanted: step.now + CHECK_GAP, regular: step.after(REST) };
+    this.checkDue = { wanted: step.now + CHECK_GAP, stuck: step.after(VIGIL), regular: step.after(REST) };
   }
 
   /** Takes the whole client away from its home. */
@@ -161,7 +170,9 @@ export class Router {
       .sort(([, a], [, b]) => Number(b.wantsCheck) - Number(a.wantsCheck) || a.checkedAt - b.checkedAt);
     if (!first) return;
     const [group, route] = first;
-    if (!step.hasCome(route.wantsCheck ? this.checkDue.wanted : this.checkDue.regular)) return;
+    const { wanted, stuck, regular } = this.checkDue;
+    const usual = this.away && this.isAnyStuck ? Math.min(stuck, regular) : regular;
+    if (!step.hasCome(route.wantsCheck ? wanted : usual)) return;
     [route.wantsCheck, route.checkedAt, this.checking, step.group] = [false, step.now, group, group];
     step.decide({ type: "Check", limit: errandLimit(route.search.rounds) });
   }

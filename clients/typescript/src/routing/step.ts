@@ -2,10 +2,11 @@
 
 export type Way = "Home" | "Direct";
 /**
- * A `Gap` is a page that a session reads by itself. A `Reopen` is a tail's, which nobody waits for. A `Direct` request
- * avoids the home while it can.
+ * A `Gap` is a page that a session reads by itself. A `Reopen` is a tail's, which nobody waits for. So is `Upkeep`, a
+ * spot check or the test of a silent tail, while the home gives no sign of life. A `Direct` request avoids the home while
+ * it can.
  */
-export type Kind = "Plain" | "Gap" | "Reopen" | "Direct";
+export type Kind = "Plain" | "Gap" | "Reopen" | "Upkeep" | "Direct";
 /** `Unreachable`: no replica took a connection. `Crowded`: one turned it away.
  * `Behind`: it lacks part of the chain. `Declined`: its own no. */
 export type Failure =
@@ -23,6 +24,7 @@ export type Event =
   | { type: "Call"; request: number; way: Way; news: News }
   | { type: "End"; request: number }
   | { type: "Moved"; is_located: boolean }
+  | { type: "Counted"; members: number }
   | { type: "Probed" | "Checked"; outcome: Outcome }
   | { type: "Searched"; outcome: Outcome; is_last: boolean };
 

@@ -20,6 +20,8 @@ pub(crate) enum Kind {
     Gap,
     /// Opens a tail again. Nobody is waiting for it, and a whole crowd may be doing the same.
     Reopen,
+    /// A spot check, or the test of a silent tail. Of a home that gives no sign of life, it can wait like a `Reopen`.
+    Upkeep,
     /// Goes to the authority if that can be reached, because a home's copy may be old.
     Direct,
 }
@@ -101,6 +103,10 @@ pub(crate) enum Event {
     /// usable chain and an address of its last server are known, which at first they are not.
     Moved {
         is_located: bool,
+    },
+    /// A snapshot has shown the group's size.
+    Counted {
+        members: u64,
     },
     /// There is a new source.
     Hinted,

@@ -10,6 +10,7 @@ mod sources;
 mod step;
 #[cfg(test)]
 mod tests;
+mod turn;
 
 use std::collections::BTreeMap;
 
@@ -28,8 +29,23 @@ pub(crate) struct Router {
     away: Option<Detour>,
     /// The group that the one check of the home is under way for.
     checking: Option<Id>,
-    /// The earliest next check for a request's sake, and the next in any case.
-    check_due: (Ms, Ms),
+    check_due: CheckDue,
+}
+
+/// The earliest next check of the home.
+#[derive(Default)]
+struct CheckDue {
+    /// For a new request's sake.
+    wanted: Ms,
+    /// If the home is dead, and a request is stuck.
+    stuck: Ms,
+    regular: Ms,
+}
+
+impl CheckDue {
+    fn after(step: &Step) -> Self {
+        Self { wanted: step.now + CHECK_GAP, stuck: step.after(VIGIL), regular: step.after(REST) }
+    }
 }
 
 impl Router {
@@ -50,7 +66,7 @@ impl Router {
         let was_at_home = !self.routes.values().any(|route| self.is_away(route));
         self.take(&mut step, event);
         if was_at_home {
-            self.check_due = (now + CHECK_GAP, step.after(REST));
+            self.check_due = CheckDue::after(&step);
         }
         // Only what is still waited for after the event may wake the router.
         step.wake = None;
@@ -66,10 +82,15 @@ impl Router {
         self.away.or(route.detour).is_some()
     }
 
+    fn is_any_stuck(&self) -> bool {
+        self.routes.values().any(|route| route.is_stuck)
+    }
+
     fn take(&mut self, step: &mut Step, event: Event) {
         if matches!(event, Event::Begin { .. } | Event::Moved { .. }) {
             self.routes.entry(step.group).or_default();
         }
+        let is_any_stuck = self.is_any_stuck();
         let Some(route) = self.routes.get_mut(&step.group) else { return };
         match event {
             Event::Begin { request, kind, limit } => self.begin(step, request, kind, limit),
@@ -90,6 +111,7 @@ impl Router {
                         if way == Way::Direct && self.has_home && request.kind == Kind::Direct {
                             request.kind = Kind::Plain;
                         }
+                        request.is_in_line = way == Way::Direct;
                         let since = *route.excused_since.get_or_insert(step.now);
                         // A line is unsigned, and may be a former authority's.
                         let is_believed = way == Way::Home || route.has_searched;
@@ -111,6 +133,7 @@ impl Router {
                 step.decide(Decision::Vouch);
             }
             Event::Moved { is_located } => route.relocate(step, is_located),
+            Event::Counted { members } => route.turn.count(members),
             Event::Hinted => route.restart_search(step),
             Event::Probed { outcome } if route.errand == Some(Errand::Probe) => {
                 route.errand = None;
@@ -125,19 +148,19 @@ impl Router {
                 route.searched(step, outcome, is_last);
             }
             Event::Checked { outcome } if self.checking == Some(step.group) => {
-                (self.checking, self.check_due) = (None, (step.now + CHECK_GAP, step.after(REST)));
+                (self.checking, self.check_due) = (None, CheckDue::after(step));
                 route.home_may_help = matches!(outcome, Outcome::Waiting | Outcome::Silent);
-                let is_over = |it: &mut Detour| route.is_stuck || step.now >= it.until;
                 match outcome {
                     Outcome::Answered => {
-                        _ = (self.away.take_if(is_over), route.detour.take_if(is_over));
+                        self.away.take_if(|it| is_any_stuck || step.now >= it.until);
+                        route.detour.take_if(|it| route.is_stuck || step.now >= it.until);
                         // A check that came too early must not put the return off.
                         if let Some(detour) = self.away.or(route.detour) {
-                            self.check_due.1 = self.check_due.1.min(detour.until);
+                            self.check_due.regular = self.check_due.regular.min(detour.until);
                         }
                     }
                     // An outage of the authority is waited out at the home.
-                    Outcome::Waiting => _ = self.away.take_if(|_| route.is_stuck),
+                    Outcome::Waiting => _ = self.away.take_if(|_| is_any_stuck),
                     _ if self.away.is_some() => step.decide(Decision::Close { way: Way::Home }),
                     _ => {}
                 }
@@ -170,6 +193,10 @@ impl Router {
             (Kind::Reopen, over @ 1..) => step.after_backoff(over, PAUSE_MAX),
             _ => step.now,
         };
+        let is_leaving = self.has_home && !route.was_direct && route.detour.is_none();
+        if is_leaving && matches!(kind, Kind::Reopen | Kind::Upkeep) {
+            route.turn.draw(step);
+        }
         let is_at_home = self.has_home && self.away.or(route.detour).is_none();
         let way = if is_at_home && kind != Kind::Direct { Way::Home } else { Way::Direct };
         route.requests.insert(id, Request::new(step, kind, limit, way, due).into());
@@ -204,6 +231,7 @@ impl Router {
 
     /// One check at a time watches for the home's return. The groups take turns.
     fn check(&mut self, step: &mut Step) {
+        let is_watched = self.away.is_some() && self.is_any_stuck();
         let is_checked = |route: &Route| {
             self.away.or(route.detour).is_some()
                 && (route.wants_check || !route.requests.is_empty())
@@ -213,7 +241,9 @@ impl Router {
         else {
             return;
         };
-        if step.has_come(if route.wants_check { self.check_due.0 } else { self.check_due.1 }) {
+        let CheckDue { wanted, stuck, regular } = self.check_due;
+        let usual = if is_watched { stuck.min(regular) } else { regular };
+        if step.has_come(if route.wants_check { wanted } else { usual }) {
             (route.wants_check, route.checked_at) = (false, step.now);
             (self.checking, step.group) = (Some(group), group);
             step.decide(Decision::Check { limit: errand_limit(route.search.rounds) });

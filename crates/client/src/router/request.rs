@@ -30,6 +30,8 @@ pub(super) struct Request {
     pub is_home_unwell: bool,
     /// The server is silent, and from then on that is acted on.
     pub silent_at: Option<Ms>,
+    /// It waits in the authority's line.
+    pub is_in_line: bool,
     /// The authority was not found where it was sought.
     pub is_lost: bool,
     /// Ways that have refused it for good.
@@ -56,6 +58,7 @@ impl Request {
             grace: 0,
             is_home_unwell: false,
             silent_at: None,
+            is_in_line: false,
             is_lost: false,
             barred: Vec::new(),
             hope: due,
@@ -84,6 +87,12 @@ impl Request {
         matches!(self.state, State::Open(_))
     }
 
+    /// Whether it goes by the group's [turn](super::turn).
+    pub fn can_wait(&self) -> bool {
+        let is_home_gone = self.way == Way::Direct || self.silent_at.is_some();
+        self.kind == Kind::Reopen || self.kind == Kind::Upkeep && is_home_gone
+    }
+
     /// A request gets a few tries within its time limit, however long the outage.
     pub fn pause_max(&self) -> Ms {
         self.limit.map_or(PAUSE_MAX, |limit| PAUSE_MAX.min(limit / 2))
@@ -93,7 +102,7 @@ impl Request {
     /// With no limit, a home only stands in for an authority that has failed.
     pub fn turn(&mut self, step: &Step, way: Way, due: Ms) {
         (self.way, self.state, self.hope) = (way, State::Due(due), due);
-        (self.silent_at, self.is_lost) = (None, false);
+        (self.silent_at, self.is_lost, self.is_in_line) = (None, false, false);
         (self.leave_at, self.is_home_unwell) = (None, false);
         let left = self.deadline().map(|deadline| deadline.saturating_sub(step.now).min(HOLD_MAX));
         self.grace = match way {
@@ -121,6 +130,10 @@ impl Request {
     /// the request too long stays in doubt, or a few bytes would end the probe that this began.
     pub fn hear(&mut self, now: Ms, bytes: u64) {
         self.silent_at = None;
+        // A home could otherwise put a spot check off by falling silent again and again.
+        if self.kind == Kind::Upkeep {
+            self.kind = Kind::Plain;
+        }
         // A home that holds a request could otherwise end each search with a status.
         self.is_lost &= self.way == Way::Home;
         let time = (bytes / BYTES_PER_MS).min(self.limit.unwrap_or(0) - self.earned);
@@ -149,6 +162,10 @@ impl Request {
 
     pub fn is_silent(&self, step: &mut Step) -> bool {
         self.silent_at.is_some_and(|at| step.has_come(at))
+    }
+
+    pub fn is_failing(&self, step: &mut Step) -> bool {
+        self.way == Way::Direct && (self.is_lost || self.is_silent(step) || self.is_held(step))
     }
 
     pub fn is_held(&self, step: &mut Step) -> bool {

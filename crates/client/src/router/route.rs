@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use super::events::{Decision, Failure, Id, Kind, Ms, Outcome, Way};
 use super::request::{Request, State};
 use super::step::*;
+use super::turn::Turn;
 
 /// Why the home was left.
 #[derive(Clone, Copy, PartialEq)]
@@ -66,6 +67,9 @@ pub(super) struct Route {
     pub is_located: bool,
     /// For this group alone.
     pub detour: Option<Detour>,
+    pub turn: Turn,
+    /// The last answer came direct, so the user has left the home already.
+    pub was_direct: bool,
     /// Calls that have failed since one was answered. All requests share the count, or in a long
     /// outage each new one would begin with quick tries again.
     pub failures: u32,
@@ -102,6 +106,8 @@ impl Route {
         (request.way, request.state, request.is_lost) = (way, State::Open(step.now), false);
         (request.held_at, request.silent_at, request.leave_at) = (None, None, None);
         (self.failures, self.has_searched, self.excused_since) = (0, false, None);
+        self.turn.clear();
+        self.was_direct = way == Way::Direct;
         if way == Way::Direct {
             self.crowded = (0, 0);
         }
@@ -132,6 +138,7 @@ impl Route {
                 }
             }
             Failure::Crowded if way == Way::Direct => {
+                self.turn.draw(step);
                 if step.now >= self.crowded.1 {
                     self.crowded = (self.crowded.0 + 1, step.after(crowded_gap(self.crowded.0)));
                 }
@@ -147,7 +154,10 @@ impl Route {
             Failure::Declined | Failure::Lied => request.barred.push(way),
             Failure::Disowned => request.barred.extend([Way::Home, Way::Direct]),
         }
-        (request.state, request.silent_at) = (State::Due(due), None);
+        (request.state, request.silent_at, request.is_in_line) = (State::Due(due), None, false);
+        if way == Way::Direct {
+            self.turn.called(step);
+        }
         if matches!(failure, Failure::Busy(_) | Failure::Unavailable | Failure::Crowded) {
             request.hope = due;
         } else if way == Way::Direct {
@@ -189,6 +199,7 @@ impl Route {
                 Cause::Fault
             };
             self.detour = Some(Detour::new(step, rest, cause));
+            self.turn.clear();
         }
     }
 
@@ -233,6 +244,7 @@ impl Route {
     /// The authority cannot be reached from here either, so it may be somewhere else by now.
     pub fn probe_failed(&mut self, step: &mut Step) {
         self.probes += 1;
+        self.turn.called(step);
         self.probe_due = (step.after_backoff(self.probes, PAUSE_MAX), step.after(PROBE_GAP));
         for request in self.requests.values_mut() {
             request.is_lost |= request.is_silent(step) || request.is_held(step);
@@ -252,6 +264,7 @@ impl Route {
         };
         (search.source, search.rounds) = (0, search.rounds + 1);
         self.has_searched = true;
+        self.turn.searched(step);
         for request in self.requests.values_mut() {
             request.is_lost &= request.way == Way::Direct;
             if request.kind == Kind::Direct && !self.is_located {
@@ -264,15 +277,20 @@ impl Route {
     pub fn doubts(&self, step: &mut Step) -> (bool, bool) {
         let at_home = self.requests.values().filter(|request| request.way == Way::Home);
         at_home.fold((false, false), |(is_silent, is_held), request| {
-            (is_silent | request.is_silent(step), is_held | request.is_held(step))
+            let is_its_turn = step.has_come(self.turn.to_call(request));
+            (
+                is_silent | (is_its_turn && request.is_silent(step)),
+                is_held | (is_its_turn && request.is_held(step)),
+            )
         })
     }
 
     /// Sends each request that is due the way that it should go now. `away` is the whole client's.
     pub fn send(&mut self, step: &mut Step, has_home: bool, away: Option<Detour>) {
         let first = self.requests.values().filter_map(|request| request.leave_at).min();
-        if first.is_some_and(|at| step.has_come(at)) {
-            self.detour = self.detour.or(Some(Detour::new(step, REST, Cause::Delay)));
+        if first.is_some_and(|at| step.has_come(at)) && self.detour.is_none() {
+            self.detour = Some(Detour::new(step, REST, Cause::Delay));
+            self.turn.clear();
         }
         let detour = self.detour.or(away);
         let usual = if has_home && detour.is_none() { Way::Home } else { Way::Direct };
@@ -289,10 +307,7 @@ impl Route {
                 }
                 return stays;
             }
-            let is_failing = |it: &Request, step: &mut Step| {
-                it.way == Way::Direct && (it.is_lost || it.is_silent(step) || it.is_held(step))
-            };
-            if request.kind == Kind::Direct && self.is_located && is_failing(request, step) {
+            if request.kind == Kind::Direct && self.is_located && request.is_failing(step) {
                 request.kind = Kind::Plain;
             }
             let goes_direct = request.kind == Kind::Direct || request.barred.contains(&Way::Home);
@@ -300,7 +315,8 @@ impl Route {
             if way != request.way {
                 request.turn(step, way, step.now);
             }
-            let turn = detour.map_or(0, |detour| detour.turn_of(request.kind));
+            let own_turn = if way == Way::Direct { self.turn.to_call(request) } else { 0 };
+            let turn = detour.map_or(0, |detour| detour.turn_of(request.kind)).max(own_turn);
             let is_blocked =
                 way == Way::Direct && (!self.is_located || request.barred.contains(&way));
             if let State::Due(mut due) = request.state {
@@ -320,7 +336,8 @@ impl Route {
                     step.decide(Decision::Send { request: id, way });
                 }
             }
-            self.is_stuck |= is_failing(request, step);
+            let is_kept_out = own_turn > 0 || way == Way::Direct && self.crowded.0 > 0;
+            self.is_stuck |= request.is_failing(step) || request.is_in_line || is_kept_out;
             true
         });
     }
@@ -335,7 +352,10 @@ impl Route {
             self.probe_failed(step);
             is_probe_due = false;
         }
-        let is_lost = self.is_stuck || self.requests.values().any(|request| request.is_lost);
+        let is_lost = self.requests.values().fold(false, |is_any, it| {
+            let is_lost = it.is_lost || !it.is_open() && it.is_failing(step);
+            is_any | (is_lost && step.has_come(self.turn.to_search(it)))
+        });
         let is_needed = |errand| match errand {
             Errand::Search => is_lost,
             Errand::Probe => is_silent || is_held,

@@ -21,6 +21,8 @@ pub(super) const REST: Span = (30_000, 60_000);
 pub(super) const LONG_REST: Span = (600_000, 660_000);
 /// Requests that go direct have the home checked sooner, but no more often than this.
 pub(super) const CHECK_GAP: Ms = 1000;
+/// Between checks of a dead home, for a user who is not getting through without it.
+pub(super) const VIGIL: Span = (1000, 4000);
 /// Between probes on behalf of a home that only says to wait.
 pub(super) const PROBE_GAP: Span = (60_000, 120_000);
 /// The most that a home is given to answer once the authority is known to be up.

@@ -417,7 +417,7 @@ fn anything(it: &mut Model) {
         let request = (it.requests.len() as Id).saturating_sub(1 + b as Id / 2 % 2);
         let failure = failures[a / 2 % 8];
         let does = [Does::Answer, Does::Wait, Does::Nothing, Does::Fail(failure)][b % 4];
-        let kind = [Kind::Plain, Kind::Plain, Kind::Reopen, Kind::Direct][b % 4];
+        let kind = [Kind::Plain, Kind::Plain, Kind::Reopen, Kind::Upkeep, Kind::Direct][b % 5];
         match choice % 16 {
             0..=4 => _ = it.begin(group, kind, LIMIT.filter(|_| a % 9 > 0), b % 3 == 0),
             5 | 6 => it.home = does,
@@ -425,6 +425,7 @@ fn anything(it: &mut Model) {
             9 => it.tell(group, call(request, way, News::Failed(failure))),
             10 => it.tell(group, call(request, way, News::Heard(a as u64))),
             11 => it.tell(group, call(request, way, News::Silent)),
+            14 => it.tell(group, Event::Counted { members: 20 * b as u64 }),
             12 => it.tell(group, Event::End { request }),
             13 => {
                 it.is_located = b % 2 == 0;
@@ -502,7 +503,90 @@ fn an_order_that_meets_a_line(model: &mut Model) {
 fn an_authority_that_turns_calls_away(model: &mut Model) {
     (model.home, model.authority) = (DEAD, Does::Fail(Failure::Crowded));
     keep_writing(model, 120_000);
-    assert!((4..=6).contains(&model.sends(Way::Direct).len()), "{:?}", model.sends(Way::Direct));
+    let mut tries = model.sends(Way::Direct);
+    // A request that begins while another's call is under way shares its dial.
+    tries.dedup_by(|later, earlier| *later < *earlier + ROUND_TRIP);
+    assert!((4..=6).contains(&tries.len()), "{tries:?}");
+}
+
+/// Follows a group of ten million, until its home `does` that. Returns when it did.
+fn lose_the_home_of_a_crowd(it: &mut Model, does: Does) -> Ms {
+    let tail = it.follow(1);
+    it.tell(1, Event::Counted { members: 10_000_000 });
+    it.home = does;
+    it.tell(1, call(tail, Way::Home, News::Failed(Failure::Unavailable)));
+    it.now
+}
+
+/// Opens the tail again for so long, each time as soon as that has failed.
+fn keep_reopening(it: &mut Model, span: Ms) {
+    for _ in 0..span / 100 {
+        if it.router.routes[&1].requests.is_empty() {
+            it.begin(1, Kind::Reopen, LIMIT, true);
+        }
+        it.run(100);
+    }
+}
+
+fn is_open_at(it: &Model, way: Way) -> bool {
+    it.router.routes[&1].requests.values().any(|it| it.is_open() && it.way == way)
+}
+
+fn a_crowd_that_is_turned_away_until_its_home_is_back(it: &mut Model) {
+    it.authority = Does::Fail(Failure::Crowded);
+    lose_the_home_of_a_crowd(it, DEAD);
+    keep_reopening(it, 40_000);
+    assert!(it.sends(Way::Direct).len() <= 4);
+    assert_eq!(times!(it, Decision::Search { .. }), [0; 0]);
+    it.home = Does::Answer;
+    keep_reopening(it, 4400);
+    assert!(is_open_at(it, Way::Home), "{:?}", it.decisions);
+}
+
+fn a_reader_in_the_authoritys_line_whose_home_is_back(it: &mut Model) {
+    (it.home, it.authority) = (DEAD, Does::Excuse(None));
+    it.begin(1, Kind::Reopen, LIMIT, true);
+    it.run(5000);
+    it.home = Does::Answer;
+    it.run(4400);
+    assert!(is_open_at(it, Way::Home));
+}
+
+fn a_reader_in_a_crowd_who_writes(it: &mut Model) {
+    let died = lose_the_home_of_a_crowd(it, DEAD);
+    keep_reopening(it, 100);
+    it.write(1);
+    it.run(1000);
+    assert!(it.sends(Way::Direct)[0] <= died + 600 && is_open_at(it, Way::Direct));
+}
+
+fn a_home_that_holds_a_spot_check_in_a_crowd(it: &mut Model) {
+    it.follow(1);
+    it.tell(1, Event::Counted { members: 10_000_000 });
+    it.home = Does::Wait;
+    let request = it.begin(1, Kind::Upkeep, LIMIT, false);
+    if it.roll() % 2 == 0 {
+        for news in [News::Silent, News::Heard(6), News::Silent] {
+            it.tell(1, call(request, Way::Home, news));
+        }
+    }
+    it.run(20_000);
+    assert!(it.sends(Way::Direct)[0] < 15_500);
+}
+
+#[test]
+fn a_large_groups_readers_leave_a_dead_or_silent_home_evenly_within_a_minute() {
+    for does in [DEAD, Does::Nothing] {
+        let mut by_ten_seconds = [0; 7];
+        for seed in 0..600 {
+            let it = &mut Model::new(true, seed);
+            lose_the_home_of_a_crowd(it, does);
+            keep_reopening(it, 66_000);
+            assert!(is_open_at(it, Way::Direct));
+            by_ten_seconds[it.sends(Way::Direct)[0] as usize / 10_000] += 1;
+        }
+        assert!(by_ten_seconds.iter().all(|count| *count < 150), "{by_ten_seconds:?}");
+    }
 }
 
 macro_rules! named {
@@ -539,6 +623,10 @@ fn each_story_holds_for_any_chances_and_the_vectors_are_up_to_date() {
         a_line_at_the_authority,
         an_order_that_meets_a_line,
         an_authority_that_turns_calls_away,
+        a_crowd_that_is_turned_away_until_its_home_is_back,
+        a_reader_in_the_authoritys_line_whose_home_is_back,
+        a_reader_in_a_crowd_who_writes,
+        a_home_that_holds_a_spot_check_in_a_crowd,
         anything
     ];
     let mut cases = Vec::new();

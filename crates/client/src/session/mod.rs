@@ -28,7 +28,7 @@ use tokio::time::Instant;
 use crate::parallel::spawn;
 use crate::question::Routing;
 use crate::read::open::{Opened, Opener};
-use crate::router::Way;
+use crate::router::{self, Way};
 use crate::session::delivery::Delivery;
 use crate::session::gaps::Gaps;
 use crate::session::offers::OfferWatch;
@@ -296,6 +296,8 @@ impl Session {
         let statement = LazyCell::new(|| Arc::new(snapshot.statement().clone()));
         self.delivery.tell(Event::Snapshot(snapshot.clone()));
         self.tell_channels();
+        let members = snapshot.streams().first().map_or(0, |it| it.tip().roots().members);
+        self.group.tell_router(router::Event::Counted { members });
         let mut newest = Vec::new();
         for (stream, page) in snapshot.streams().iter().zip(pages) {
             let (id, head) = (stream.id(), stream.signed_head());
