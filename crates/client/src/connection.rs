@@ -47,7 +47,11 @@ impl Connection {
     pub async fn next(&mut self, group: &Group) -> Result<Received, Fault> {
         loop {
             // What was decided before the answer came is void, unless it ended the request.
-            let moved = async { while let Decision::Send { .. } = self.ticket.next().await {} };
+            let moved = async {
+                while let Decision::Send { .. } | Decision::Recall { .. } = self.ticket.next().await
+                {
+                }
+            };
             let tested = OptionFuture::from(self.doubt.as_mut().map(|(_, test)| test));
             let (received, is_tested) = tokio::select! {
                 biased;

@@ -137,6 +137,7 @@ impl Dispatcher {
                 return link.iter().for_each(|link| self.close_unused(state, link));
             }
             Decision::Send { request, .. }
+            | Decision::Recall { request }
             | Decision::Fail { request }
             | Decision::Reopen { request } => request,
             Decision::Check { .. } => {

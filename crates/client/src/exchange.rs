@@ -95,6 +95,7 @@ impl<'a> Exchange<'a> {
                             (home, direct, last) = (call(&self.home), Fuse::terminated(), &self.home)
                         }
                         Decision::Send { .. } => (direct, last) = (call(&self.direct), &self.direct),
+                        Decision::Recall { .. } => (home, direct) = (Fuse::terminated(), Fuse::terminated()),
                         _ => return Err(self.failure(last, routing)),
                     }
                     continue;

@@ -74,6 +74,10 @@ export class Exchange<T> {
     if (link) this.ask(way, link, signal).catch((error) => signal.aborted || this.reject(error));
   }
 
+  recall(): void {
+    this.drop("Home", "Direct");
+  }
+
   /** Ends the tail, which is to go the other way. */
   reopen(): void {
     this.calls[this.way]?.abort(this.way === "Home" ? new Error("the home has failed a request") : new Superseded());

@@ -88,6 +88,7 @@ export class GroupRouter {
     if (!exchange) return;
     if (decision.type === "Send")
       exchange.send(decision.way, decision.way === "Home" ? this.user.home : this.authority);
+    else if (decision.type === "Recall") exchange.recall();
     else if (decision.type === "Reopen") exchange.reopen();
     else exchange.reject(this.errorOf(exchange.errors));
   }

@@ -68,7 +68,7 @@ export class Request {
 
   /** Whether it goes by the group's `Turn`. */
   get canWait(): boolean {
-    return this.kind === "Reopen" || (this.kind === "Upkeep" && (this.way === "Direct" || this.silentAt < Infinity));
+    return this.kind === "Reopen" || (this.kind === "Upkeep" && this.way === "Direct");
   }
 
   /** A request gets a few tries within its time limit, however long the outage. */
@@ -104,8 +104,6 @@ export class Request {
   hear(now: number, bytes: number): void {
     const time = this.limit < Infinity ? Math.min(Math.floor(bytes / BYTES_PER_MS), this.limit - this.earned) : 0;
     this.leaveAt += time;
-    // A home could otherwise put a spot check off by falling silent again and again.
-    if (this.kind === "Upkeep") this.kind = "Plain";
     // A home that is sending the answer waits for no authority, so it has its grace before the probe.
     if (this.earned + time >= ANSWER_BEGUN && this.kind !== "Gap" && this.heldAt > now && this.heldAt < Infinity)
       [this.heldAt, this.grace] = [this.heldAt + this.grace, 0];

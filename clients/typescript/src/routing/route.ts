@@ -229,6 +229,8 @@ export class Route {
       if (request.state === "Open" || !this.requests.has(id)) continue;
       if (request.kind === "Direct" && this.isLocated && request.isFailing(step)) request.kind = "Plain";
       const way = request.kind === "Direct" || request.barred.has("Home") ? "Direct" : usual;
+      if (way === "Direct" && request.way === "Home" && request.state === "Sent" && this.turn.isFar(step, request))
+        step.decide({ type: "Recall", request: id });
       if (way !== request.way) request.turn(step, way);
       const ownTurn = way === "Direct" ? this.turn.toCall(request) : 0;
       if (request.state === "Due") {

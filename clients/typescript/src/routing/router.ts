@@ -79,8 +79,10 @@ export class Router {
       if (request) route.answered(step, request, way);
       [route.detour, this.away] = [afterAnswer(route.detour, way), afterAnswer(this.away, way)];
     } else if (request?.way !== way || request.state === "Due") return;
-    else if (news === "Silent") request.fallSilent(step);
-    else if (news === "Overloaded") {
+    else if (news === "Silent") {
+      request.fallSilent(step);
+      if (way === "Home" && route.turn.isFar(step, request)) this.leave(step, step);
+    } else if (news === "Overloaded") {
       // The home's trunk is open, and has room for orders.
       if (way === "Direct" && this.hasHome && request.kind === "Direct") request.kind = "Plain";
       route.overloaded(step, request);

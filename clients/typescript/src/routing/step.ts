@@ -3,7 +3,7 @@
 export type Way = "Home" | "Direct";
 /**
  * A `Gap` is a page that a session reads by itself. A `Reopen` is a tail's, which nobody waits for. So is `Upkeep`, a
- * spot check or the test of a silent tail, while the home gives no sign of life. A `Direct` request avoids the home while
+ * spot check or the test of a silent tail, once the home is left. A `Direct` request avoids the home while
  * it can.
  */
 export type Kind = "Plain" | "Gap" | "Reopen" | "Upkeep" | "Direct";
@@ -30,12 +30,13 @@ export type Event =
 
 /**
  * `Send` drops the request's other calls, but one to the home goes on beside a direct one, and the first answer wins.
+ * `Recall` drops them all, until it is sent again.
  * A probe and a search are a group's errands. It has one at a time, which `Cancel` drops. A source that has the user
  * in line is waited for up to `line_limit`.
  */
 export type Decision =
   | { type: "Send"; request: number; way: Way }
-  | { type: "Fail" | "Reopen"; request: number }
+  | { type: "Recall" | "Fail" | "Reopen"; request: number }
   | { type: "Probe" | "Check"; limit: number }
   | { type: "Search"; source: number; limit: number; line_limit: number }
   | { type: "Cancel" | "Vouch" }

@@ -4,7 +4,7 @@
 // time that grows with the group, and gets one try in it.
 
 import type { Request } from "./request.js";
-import type { Step } from "./step.js";
+import { SPREAD, type Step } from "./step.js";
 
 /** If a tenth of the members read through one home, 5,000 leave it each second. */
 const MEMBERS_PER_MS = 50;
@@ -35,6 +35,11 @@ export class Turn {
 
   searched(step: Step): void {
     if (this.due) this.due.search = this.nextSearch(step);
+  }
+
+  /** Whether `request` has too long to go to wait at a silent home, where it would dial every replica. */
+  isFar(step: Step, { kind }: Request): boolean {
+    return (kind === "Reopen" || kind === "Upkeep") && (this.due?.call ?? 0) > step.now + SPREAD.tail;
   }
 
   toCall(request: Request): number {

@@ -20,7 +20,7 @@ pub(crate) enum Kind {
     Gap,
     /// Opens a tail again. Nobody is waiting for it, and a whole crowd may be doing the same.
     Reopen,
-    /// A spot check, or the test of a silent tail. Of a home that gives no sign of life, it can wait like a `Reopen`.
+    /// A spot check, or the test of a silent tail. Once the home is left, it waits like a `Reopen`.
     Upkeep,
     /// Goes to the authority if that can be reached, because a home's copy may be old.
     Direct,
@@ -133,6 +133,8 @@ pub(crate) enum Decision {
     /// Make this call, and drop the request's others. But a call to the home goes on beside a
     /// direct one, since the authority may be slower still, and the first answer wins.
     Send { request: Id, way: Way },
+    /// Drop the request's calls. It is sent again later.
+    Recall { request: Id },
     /// End the request with what has gone wrong.
     Fail { request: Id },
     /// End the tail, and open it again.

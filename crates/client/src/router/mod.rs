@@ -103,6 +103,10 @@ impl Router {
             Event::Call { request: id, way, news } => {
                 let request = route.requests.get_mut(&id);
                 let Some(request) = request.filter(|it| it.is_on(way)) else { return };
+                let is_gone = match news {
+                    News::Failed(it) => matches!(it, Failure::Unreachable | Failure::Crowded),
+                    news => news == News::Silent && route.turn.is_far(step, request),
+                };
                 match news {
                     News::Failed(failure) => route.fail(step, id, failure),
                     News::Heard(bytes) => request.hear(step.now, bytes),
@@ -121,9 +125,7 @@ impl Router {
                     }
                     _ => request.fall_silent(step),
                 }
-                if way == Way::Home
-                    && matches!(news, News::Failed(Failure::Unreachable | Failure::Crowded))
-                {
+                if way == Way::Home && is_gone {
                     self.leave(step, Cause::Crowd(step.now, step.random));
                 }
             }

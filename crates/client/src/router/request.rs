@@ -89,8 +89,7 @@ impl Request {
 
     /// Whether it goes by the group's [turn](super::turn).
     pub fn can_wait(&self) -> bool {
-        let is_home_gone = self.way == Way::Direct || self.silent_at.is_some();
-        self.kind == Kind::Reopen || self.kind == Kind::Upkeep && is_home_gone
+        self.kind == Kind::Reopen || self.kind == Kind::Upkeep && self.way == Way::Direct
     }
 
     /// A request gets a few tries within its time limit, however long the outage.
@@ -130,10 +129,6 @@ impl Request {
     /// the request too long stays in doubt, or a few bytes would end the probe that this began.
     pub fn hear(&mut self, now: Ms, bytes: u64) {
         self.silent_at = None;
-        // A home could otherwise put a spot check off by falling silent again and again.
-        if self.kind == Kind::Upkeep {
-            self.kind = Kind::Plain;
-        }
         // A home that holds a request could otherwise end each search with a status.
         self.is_lost &= self.way == Way::Home;
         let time = (bytes / BYTES_PER_MS).min(self.limit.unwrap_or(0) - self.earned);

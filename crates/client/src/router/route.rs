@@ -313,6 +313,12 @@ impl Route {
             let goes_direct = request.kind == Kind::Direct || request.barred.contains(&Way::Home);
             let way = if goes_direct { Way::Direct } else { usual };
             if way != request.way {
+                if request.state == State::Sent
+                    && way == Way::Direct
+                    && self.turn.is_far(step, request)
+                {
+                    step.decide(Decision::Recall { request: id });
+                }
                 request.turn(step, way, step.now);
             }
             let own_turn = if way == Way::Direct { self.turn.to_call(request) } else { 0 };

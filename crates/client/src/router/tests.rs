@@ -113,7 +113,9 @@ impl Model {
         };
         self.coming.retain(|&(_, of, event)| match (decision, event) {
             (
-                Decision::Send { request, .. } | Decision::Fail { request },
+                Decision::Send { request, .. }
+                | Decision::Recall { request }
+                | Decision::Fail { request },
                 Event::Call { request: it, way, .. },
             ) => {
                 request != it
@@ -552,6 +554,20 @@ fn a_reader_in_the_authoritys_line_whose_home_is_back(it: &mut Model) {
     assert!(is_open_at(it, Way::Home));
 }
 
+fn a_crowd_whose_home_falls_silent_for_a_while(it: &mut Model) {
+    it.follow(1);
+    it.tell(1, Event::Counted { members: 10_000_000 });
+    it.home = Does::Nothing;
+    it.begin(1, Kind::Upkeep, LIMIT, false);
+    keep_reopening(it, 10_000);
+    if times!(it, Decision::Probe { .. }).is_empty() && it.sends(Way::Direct).is_empty() {
+        assert_eq!((it.sends(Way::Home).len(), times!(it, Decision::Recall { .. }).len()), (2, 1));
+        it.home = Does::Answer;
+        keep_reopening(it, 6400);
+        assert!(is_open_at(it, Way::Home) || is_open_at(it, Way::Direct));
+    }
+}
+
 fn a_reader_in_a_crowd_who_writes(it: &mut Model) {
     let died = lose_the_home_of_a_crowd(it, DEAD);
     keep_reopening(it, 100);
@@ -564,12 +580,7 @@ fn a_home_that_holds_a_spot_check_in_a_crowd(it: &mut Model) {
     it.follow(1);
     it.tell(1, Event::Counted { members: 10_000_000 });
     it.home = Does::Wait;
-    let request = it.begin(1, Kind::Upkeep, LIMIT, false);
-    if it.roll() % 2 == 0 {
-        for news in [News::Silent, News::Heard(6), News::Silent] {
-            it.tell(1, call(request, Way::Home, news));
-        }
-    }
+    it.begin(1, Kind::Upkeep, LIMIT, false);
     it.run(20_000);
     assert!(it.sends(Way::Direct)[0] < 15_500);
 }
@@ -625,6 +636,7 @@ fn each_story_holds_for_any_chances_and_the_vectors_are_up_to_date() {
         an_authority_that_turns_calls_away,
         a_crowd_that_is_turned_away_until_its_home_is_back,
         a_reader_in_the_authoritys_line_whose_home_is_back,
+        a_crowd_whose_home_falls_silent_for_a_while,
         a_reader_in_a_crowd_who_writes,
         a_home_that_holds_a_spot_check_in_a_crowd,
         anything

@@ -3,9 +3,9 @@
 //! A home that dies fails all its readers at once, and an authority is sized for homes. So each draws
 //! a turn, within a time that grows with the group, and gets one try in it.
 
-use super::events::Ms;
+use super::events::{Kind, Ms};
 use super::request::Request;
-use super::step::Step;
+use super::step::{Step, TAIL_SPREAD};
 
 /// If a tenth of the members read through one home, 5,000 leave it each second.
 const MEMBERS_PER_MS: u64 = 50;
@@ -44,6 +44,12 @@ impl Turn {
     /// A search calls several servers, and those are the largest homes.
     fn next_search(&self, step: &Step) -> Ms {
         step.after((self.spread, 2 * self.spread))
+    }
+
+    /// Whether `request` has too long to go to wait at a silent home, where it would dial every replica.
+    pub fn is_far(&self, step: &Step, request: &Request) -> bool {
+        matches!(request.kind, Kind::Reopen | Kind::Upkeep)
+            && self.due.is_some_and(|due| due.0 > step.now + TAIL_SPREAD)
     }
 
     pub fn to_call(&self, request: &Request) -> Ms {
