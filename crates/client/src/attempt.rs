@@ -109,6 +109,8 @@ impl<'a> Attempt<'a> {
         let hedge = match self.request {
             None => Hedge::Never,
             Some(_) if is_direct && client.home().is_some() => Hedge::Silent,
+            // All the readers of a dead home make this one.
+            Some(_) if routing == Routing::Test => Hedge::Silent,
             Some(_) => Hedge::Late,
         };
         group.count_attempt();
