@@ -33,6 +33,12 @@ pub trait Threads: Send + Sync + 'static {
         tokio::spawn(task)
     }
 
+    /// Runs a task on the copy lane's threads, as it does whatever the task spawns. A copy's window
+    /// goes by how soon it hears of acknowledgements, which there wait behind no request.
+    fn spawn_copy(&self, task: BoxFuture<'static, ()>) -> JoinHandle<()> {
+        tokio::spawn(task)
+    }
+
     /// Runs a lasting task on a thread of its own. What it spawns runs on the live threads.
     fn spawn_alone(&self, task: BoxFuture<'static, ()>) -> JoinHandle<()> {
         tokio::spawn(task)
@@ -91,10 +97,25 @@ impl dyn Threads {
         &self,
         task: impl Future<Output = T> + Send + 'static,
     ) -> T {
-        let (sender, result) = oneshot::channel();
-        let _task = Task(self.spawn_history(Box::pin(async { drop(sender.send(task.await)) })));
-        finished(result).await
+        output_of(task, |task| self.spawn_history(task)).await
     }
+
+    /// The same for [`Threads::spawn_copy`].
+    pub async fn copy<T: Send + 'static>(
+        &self,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> T {
+        output_of(task, |task| self.spawn_copy(task)).await
+    }
+}
+
+async fn output_of<T: Send + 'static>(
+    task: impl Future<Output = T> + Send + 'static,
+    spawn: impl FnOnce(BoxFuture<'static, ()>) -> JoinHandle<()>,
+) -> T {
+    let (sender, result) = oneshot::channel();
+    let _task = Task(spawn(Box::pin(async { drop(sender.send(task.await)) })));
+    finished(result).await
 }
 
 async fn result_of<T: Send + 'static>(

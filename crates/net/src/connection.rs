@@ -70,6 +70,7 @@ impl Connection {
         let task = match (&options.threads, live) {
             (Some(threads), _) if lane == Lane::History => threads.spawn_history(task),
             (Some(threads), _) if lane == Lane::Log => threads.spawn_log(task),
+            (Some(threads), _) if lane == Lane::Copy => threads.spawn_copy(task),
             (_, Some(live)) => live.spawn(task),
             (_, None) => tokio::spawn(task),
         };

@@ -13,6 +13,7 @@ use tokio::task::JoinHandle;
 use crate::spare::Spare;
 
 const HISTORY_THREADS_MAX: usize = 8;
+const COPY_THREADS_MAX: usize = 4;
 const BULK_THREADS_MAX: usize = 8;
 const BACKGROUND_THREADS_MAX: usize = 4;
 
@@ -27,6 +28,7 @@ pub struct SystemThreads {
     cores: usize,
     history: OnceLock<Runtime>,
     log: OnceLock<Runtime>,
+    copy: OnceLock<Runtime>,
     /// Threads that history tasks are lent to, if this is a server.
     idle: Option<OnceLock<(Runtime, Arc<Spare>)>>,
     /// Of these three, only the pools for blocking jobs are used.
@@ -47,8 +49,18 @@ impl SystemThreads {
 
     /// Like [`SystemThreads::new`], for a process that should use only `cores` cores.
     pub fn with_cores(cores: usize) -> Self {
-        let (history, log, reads, bulk, background) = Default::default();
-        Self { live: Handle::current(), cores, history, log, idle: None, reads, bulk, background }
+        let (history, log, copy, reads, bulk, background) = Default::default();
+        Self {
+            live: Handle::current(),
+            cores,
+            history,
+            log,
+            copy,
+            idle: None,
+            reads,
+            bulk,
+            background,
+        }
     }
 
     /// For a server, whose pages must not slow its joins: on Linux, history tasks give way to any
@@ -120,6 +132,17 @@ impl Threads for SystemThreads {
         self.log.get_or_init(start).spawn(task)
     }
 
+    fn spawn_copy(&self, task: BoxFuture<'static, ()>) -> JoinHandle<()> {
+        let count = self.cores.min(COPY_THREADS_MAX);
+        let start =
+            || start(Builder::new_multi_thread().worker_threads(count).enable_all(), "copy");
+        match self.copy.get() {
+            // New threads would inherit this one's priority.
+            None if IS_LOW_PRIORITY.get() => self.live.spawn(task),
+            _ => self.copy.get_or_init(start).spawn(task),
+        }
+    }
+
     fn spawn_alone(&self, task: BoxFuture<'static, ()>) -> JoinHandle<()> {
         let (live, (task, result)) = (self.live.clone(), task.remote_handle());
         let thread = std::thread::Builder::new().name("apply".into());
@@ -135,6 +158,7 @@ impl Drop for SystemThreads {
         let pools = [
             self.history.take(),
             self.log.take(),
+            self.copy.take(),
             idle,
             self.reads.take(),
             self.bulk.take(),

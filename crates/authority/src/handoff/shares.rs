@@ -96,7 +96,8 @@ pub async fn have_done(local: &LocalTenure, fellow: usize, request: &ReplicaRequ
 
 /// Sends a share.
 pub fn send(local: LocalTenure, attempt: u64, starts: Sizes) -> Answer {
-    while_awaited(async move { send_all(local, attempt, starts).await.is_some() })
+    let threads = local.replica().host.threads.clone();
+    while_awaited(async move { threads.copy(send_all(local, attempt, starts)).await.is_some() })
 }
 
 /// Does `work` for as long as the leader's call is open, with a sign of life in each period.

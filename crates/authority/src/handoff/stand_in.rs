@@ -52,9 +52,10 @@ impl Errand {
         let (local, attempt) = (&self.local, self.phase()?.1);
         let names = (local.id.next(), self.number);
         let courier = Arc::new(Courier::new(local.replica().clone(), &self.target()?, names));
+        let driver = source::drive(local.clone(), self.number, attempt, courier.clone());
         tokio::select! {
             biased;
-            () = source::drive(local.clone(), self.number, attempt, courier.clone()) => None,
+            () = local.replica().host.threads.copy(driver) => None,
             reason = is_replaced(courier) => Some(reason),
         }
     }

@@ -38,3 +38,22 @@ async fn priority_follows_the_job_and_not_whoever_asked_for_it() {
     assert_eq!(soon(from_history).await, (low, (live, live), low));
     assert_eq!(soon(threads.blocking(niceness)).await, live);
 }
+
+/// K1651.
+#[tokio::test]
+async fn a_copy_is_sent_while_the_live_threads_get_to_nothing() {
+    let (started, address) = std::sync::mpsc::channel();
+    let (_stop, stopped) = tokio::sync::oneshot::channel::<()>();
+    std::thread::spawn(move || {
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let server = Server::start(Limits::default());
+            started.send(Call { lane: Lane::Copy, ..server.call("a fragment") }).unwrap();
+            drop(stopped.await);
+        })
+    });
+    let (call, host) = (address.recv().unwrap(), system_host(peer([2; 32])));
+    let ((done, answer), net) = (std::sync::mpsc::channel(), host.net.clone());
+    host.threads.spawn_copy(Box::pin(async move { _ = done.send(net.call(call).await.is_ok()) }));
+    // This blocks the only live thread.
+    assert_eq!(answer.recv_timeout(std::time::Duration::from_secs(60)), Ok(true));
+}
