@@ -137,7 +137,7 @@ impl Authority {
             ReplicaRequest::Checked { tenure, attempt, extent, lent } => {
                 handoff::take_checked(&self.tenure(tenure), attempt, extent, lent).await?
             }
-            ReplicaRequest::Vouch { vouch, leaves, asked } => self.take_vouch(vouch, leaves, asked),
+            ReplicaRequest::Vouch { vouch, leaves, asked } => self.take_vouch(vouch, leaves, asked).await,
             ReplicaRequest::HasStarted if self.has_started() => PeerFrame::Yes,
             ReplicaRequest::Leases { server, round } => leases::relay(&self, server, round).await,
             ReplicaRequest::SpreadKeys => self.await_key_readers().await,
@@ -220,6 +220,7 @@ impl Authority {
             }
             PeerRequest::Runs { tick } => self.keep_run(caller, tick).await?,
             PeerRequest::Addresses { card } => self.take_addresses(caller, card).await?,
+            PeerRequest::Cards { tenures, card } => self.sift_cards(caller, tenures, card).await?,
             PeerRequest::Card { tenure, card } => {
                 self.tenure(tenure).take_card(caller, card).await?
             }

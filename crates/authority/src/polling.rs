@@ -10,11 +10,11 @@ use std::time::Duration;
 use futures::future::{join_all, select_all};
 use guildhall_flow::CALL_LIMIT;
 use guildhall_host::{Lane, Task};
-use guildhall_protocol::limits::{VOUCHED_GROUPS_MAX, VOUCHED_SERVERS_MAX};
+use guildhall_protocol::limits::VOUCHED_SERVERS_MAX;
 use guildhall_protocol::{
     Chain, Frame, Hash, Hint, PublicKey, Request, Signed, Tick, Time, Vouch, VouchTree,
 };
-use guildhall_replica::peer::{PeerFrame, PeerRequest, ReplicaRequest, ask_replica};
+use guildhall_replica::peer::{Leaves, PeerFrame, PeerRequest, ReplicaRequest, ask_replica};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -25,8 +25,8 @@ use crate::moment::Moment;
 use crate::peers::Peer;
 use crate::rollback::{hold_if_lost, signed_tick};
 use crate::runs::keep_ticking;
-use crate::vouch_trees::PAGE_LEAVES;
-use crate::witnessed::{Chains, Witnessed};
+use crate::vouch_trees::{PAGE_LEAVES, SMALL_LEAVES};
+use crate::witnessed::{Chains, Open, Witnessed};
 use crate::witnesses::has_governed;
 
 /// A reader takes a vouch for 10 s, so two in a row can be lost.
@@ -86,33 +86,6 @@ async fn lead(authority: Arc<Authority>) {
     }
 }
 
-/// Those of a witness's chains that its polls must look at, as of one of its trees.
-#[derive(Default)]
-struct Open {
-    of: Option<(Chains, Hash)>,
-    chains: Vec<Arc<Chain>>,
-}
-
-impl Open {
-    /// All but the chains that are vouched for and have no rival. Of those, one stands for each server.
-    fn among(&mut self, authority: &Authority, chains: &Chains, tree: &VouchTree) -> &[Arc<Chain>] {
-        if !self.of.as_ref().is_some_and(|it| Arc::ptr_eq(&it.0, chains) && it.1 == tree.root()) {
-            let mut servers = BTreeSet::new();
-            let is_settled = |chain: &Chain| {
-                let known = authority.replica.known(chain.group());
-                tree.has(chain.last())
-                    && known
-                        .is_none_or(|it| it.chain.last() == chain.last() && it.rivals.is_empty())
-                    && authority.stored_loss(chain.group()).is_none()
-            };
-            let open =
-                chains.iter().filter(|it| !is_settled(it) || servers.insert(it.current().server));
-            (self.chains, self.of) = (open.cloned().collect(), Some((chains.clone(), tree.root())));
-        }
-        &self.chains
-    }
-}
-
 async fn poll(
     authority: Arc<Authority>,
     hint: Hint,
@@ -133,7 +106,7 @@ async fn poll(
             .filter(|_| has_answered)
             .and_then(|run| signed_tick(&authority.replica, *run));
         let (asked, held) = (Instant::now(), authority.vouches.tree(&hint.server));
-        let asked_for = open.among(&authority, &chains, &held);
+        let asked_for = &open.among(&chains, &held);
         let Some(tree) = authority.fetch_vouch((&hint, &link), asked_for, tick, CALL_LIMIT).await
         else {
             // While a real witness has no vouch here, every joiner calls it instead. Any member
@@ -150,7 +123,7 @@ async fn poll(
             biased;
             _ = next => {}
             never = async {
-                comparisons.make(&authority, &link, (open.among(&authority, &chains, &tree), &tree)).await;
+                comparisons.make(&authority, &link, (&open.among(&chains, &tree), &tree)).await;
                 std::future::pending().await
             } => never,
         }
@@ -194,13 +167,14 @@ impl Authority {
         }
         let leaves = match leaves {
             None if vouch.value.root != held.root() => {
-                let fetch = self.fetch_leaves(link, servers, (vouch.value.root, &held));
+                let fetch = self.fetch_leaves(link, servers, (vouch.value.root, held.root()));
                 Some(timeout(limit, fetch).await.ok()??)
             }
-            leaves => leaves,
+            leaves => leaves.map(|added| Leaves { added, removed: None }),
         };
+        let tree = self.tree_after(&link.server(), held, leaves.clone()).await?;
         let vouch = (hint.clone(), vouch);
-        let tree = self.vouches.keep(vouch.clone(), leaves.clone(), moment)?;
+        let tree = self.vouches.keep(vouch.clone(), tree, moment)?;
         let (replica, shared) = (self.replica.clone(), tree.clone());
         self.replica.spawn(async move {
             let share = async |fellow, leaves| {
@@ -209,7 +183,8 @@ impl Authority {
             };
             let share = async |fellow| {
                 if let Some(PeerFrame::No) = share(fellow, leaves.clone()).await {
-                    share(fellow, Some(shared.leaves().to_vec())).await;
+                    let all = Leaves { added: shared.leaves().collect(), removed: None };
+share(fellow, Some(all)).await;
                 }
             };
             join_all(replica.config.peers().map(share)).await;
@@ -217,47 +192,67 @@ impl Authority {
         Some(tree)
     }
 
-    /// The leaves under `root`, of which the `held` tree may have most.
+    /// The leaves under `root`, or how they differ from those under the one that is `held`.
     async fn fetch_leaves(
         &self,
         link: &Peer,
         servers: Vec<PublicKey>,
-        (root, held): (Hash, &VouchTree),
-    ) -> Option<Vec<Hash>> {
-        let mut leaves = Vec::new();
-        while leaves.len() <= VOUCHED_GROUPS_MAX && self.vouches.has_room(leaves.len()) {
-            let from = leaves.len() as u32;
-            let request =
-                PeerRequest::Leaves { servers: servers.clone(), root, held: held.root(), from };
-            let PeerFrame::Leaves { added, removed } =
-                link.ask(&request, Lane::Copy, CALL_LIMIT).await?
-            else {
+        (root, held): (Hash, Hash),
+    ) -> Option<Leaves> {
+        let mut added = Vec::new();
+        while self.has_room_for_leaves(&link.server(), added.len()) {
+            let from = added.len() as u32;
+            let request = PeerRequest::Leaves { servers: servers.clone(), root, held, from };
+            let PeerFrame::Leaves(page) = link.ask(&request, Lane::Copy, CALL_LIMIT).await? else {
                 return None;
             };
-            if let Some(removed) = removed.map(BTreeSet::from_iter) {
-                let kept = held.leaves().iter().filter(|it| !removed.contains(it)).copied();
-                return Some(kept.chain(added).collect::<Vec<_>>())
-                    .filter(|it| it.len() <= VOUCHED_GROUPS_MAX);
+            if page.removed.is_some() {
+                return Some(page);
             }
-            let is_last = added.len() < PAGE_LEAVES;
-            leaves.extend(added);
-            if is_last {
-                return Some(leaves);
+            added.extend(&page.added);
+            if page.added.len() < PAGE_LEAVES {
+                return Some(Leaves { added, removed: None });
             }
         }
         None
     }
 
+    fn has_room_for_leaves(&self, witness: &PublicKey, leaves: usize) -> bool {
+        let groups = self.replica.shards.iter().map(|it| it.view().groups.len()).sum();
+        self.vouches.has_room((witness, leaves), groups)
+    }
+
+    /// What `leaves` make of the `held` tree of `witness`. `None` if there is no room for that.
+    async fn tree_after(
+        &self,
+        witness: &PublicKey,
+        held: Arc<VouchTree>,
+        leaves: Option<Leaves>,
+    ) -> Option<Arc<VouchTree>> {
+        let Some(Leaves { added, removed }) = leaves else { return Some(held) };
+        let is_small = removed.is_none() && added.len() <= SMALL_LEAVES;
+        let build = move || match removed {
+            Some(removed) => held.changed(&added, &removed),
+            None => VouchTree::new(added),
+        };
+        let tree = if is_small { build() } else { self.replica.host.threads.read(build).await };
+        self.has_room_for_leaves(witness, tree.len()).then(|| Arc::new(tree))
+    }
+
     /// `No` asks for the leaves.
-    pub(crate) fn take_vouch(
+    pub(crate) async fn take_vouch(
         &self,
         vouch: (Hint, Signed<Vouch>),
-        leaves: Option<Vec<Hash>>,
+        leaves: Option<Leaves>,
         asked: Time,
     ) -> PeerFrame {
         // It may have waited for a replica that was paused. Both times are in whole seconds.
         let age_s = self.replica.shards[0].log.latest_time().abs_diff(asked);
         let asked = Moment::ago(&self.replica.host, Duration::from_secs(u64::from(age_s) + 1));
-        self.vouches.keep(vouch, leaves, asked).map_or(PeerFrame::No, |_| PeerFrame::Yes)
+        let Vouch { witness, root, .. } = vouch.1.value;
+        let held = self.vouches.tree(&witness);
+        let leaves = leaves.filter(|_| held.root() != root);
+        let tree = self.tree_after(&witness, held, leaves).await;
+        tree.and_then(|tree| self.vouches.keep(vouch, tree, asked)).map_or(PeerFrame::No, |_| PeerFrame::Yes)
     }
 }

@@ -11,11 +11,11 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use guildhall_flow::{RETRY_MAX, SWEEP_PERIOD, UPKEEP_PERIOD, WAIT_LIMIT};
 use guildhall_host::Lane;
-use guildhall_machine::{Command, Group, Outcome, View, Witnesses, process_of};
+use guildhall_machine::{Command, Group, Outcome, Part, View, Witnesses, process_of};
 use guildhall_protocol::limits::WITNESSED_RUNS_MAX;
 use guildhall_protocol::{Hint, Problem, PublicKey, Signed, Tick};
 use guildhall_replica::peer::{PeerFrame, PeerRequest, ReplicaRequest, ask_replica};
-use guildhall_replica::{Answer, Load, bad_request, spread_alarm};
+use guildhall_replica::{Answer, Load, Shard, bad_request, spread_alarm};
 use guildhall_tenure::runs::{Event, Recording, Step};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -72,6 +72,14 @@ pub async fn keep_ticking(authority: &Authority, run: &OnceLock<u64>) {
         group.tenure.governs() && (has_other || group.homes.largest().any(|home| home != own))
             || group.tenure.following.as_ref().is_some_and(|it| !it.went_back)
     };
+    let has_witnessed = |shard: &Shard| {
+        let (view, census) = shard.state.census();
+        let others = [Part::Home, Part::Standby, Part::Counterpart].map(|part| census.all(part));
+        let may_have = authority.has_run_witnesses()
+            || others.into_iter().flatten().any(|server| server != own)
+            || !census.unsettled.is_empty();
+        may_have && view.groups.values().any(|it| is_witnessed(it))
+    };
     while mark_earlier_hold(replica).await.is_err() {
         sleep(RETRY_MAX).await;
     }
@@ -81,9 +89,7 @@ pub async fn keep_ticking(authority: &Authority, run: &OnceLock<u64>) {
         let has_runs =
             authority.has_run_witnesses() && (first.ticks.has_begun() || first.leases.has_words());
         drop(first);
-        if has_runs
-            || replica.shards.iter().any(|it| it.view().groups.values().any(|it| is_witnessed(it)))
-        {
+        if has_runs || replica.shards.iter().any(has_witnessed) {
             let run = *run.get_or_init(|| replica.host.random.below(u64::MAX));
             let last = || replica.shards[0].view().ticks.last(own, run);
             let before = last();

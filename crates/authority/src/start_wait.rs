@@ -78,6 +78,9 @@ impl Authority {
     pub fn unwitnessed_groups(&self) -> Vec<GroupId> {
         let views = Vec::from_iter(self.replica.shards.iter().map(Shard::view));
         let is_unrecorded = self.awaited_witness().is_some();
+        if !is_unrecorded && self.inquiries.iter().all(|it| it.has_ended()) {
+            return Vec::new();
+        }
         let waits = |group: &&Arc<Group>| {
             let awaited = self.awaited_by(group);
             is_unrecorded && group.tenure.governs()

@@ -3,7 +3,8 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use guildhall_protocol::{Chain, Hash, Hint, PublicKey, Signed, Staple, Tagged, Vouch, VouchTree};
+use guildhall_protocol::limits::VOUCHED_GROUPS_MAX;
+use guildhall_protocol::{Chain, Hint, PublicKey, Signed, Staple, Tagged, Vouch, VouchTree};
 use parking_lot::RwLock;
 
 use crate::moment::Moment;
@@ -14,6 +15,8 @@ const FORGOTTEN_AFTER_S: u32 = 60;
 /// Past this many leaves in all, at 64 bytes each, no tree over an equal share is taken.
 /// Anyone can be a witness, and vouch for groups that it has made up.
 const LEAVES_MAX: usize = 500_000;
+/// And so many more for each group that is here.
+const LEAVES_PER_GROUP: usize = 8;
 
 /// With where it was fetched, and when it was asked for.
 type Held = (Signed<Vouch>, Arc<VouchTree>, Hint, Moment);
@@ -32,29 +35,25 @@ impl Vouches {
         self.0.read().get(witness).map(|(_, _, hint, _)| hint.clone())
     }
 
-    /// Keeps a verified `vouch`, and returns its tree. `None` if neither `leaves` nor the last
-    /// vouch's have its root, or if there is no room for them.
+    /// Keeps a verified `vouch`, if it is over `tree`.
     pub fn keep(
         &self,
         (hint, vouch): (Hint, Signed<Vouch>),
-        leaves: Option<Vec<Hash>>,
+        tree: Arc<VouchTree>,
         asked: Moment,
     ) -> Option<Arc<VouchTree>> {
-        let Vouch { witness, root, .. } = vouch.value;
-        if leaves.as_ref().is_some_and(|leaves| !self.has_room(leaves.len())) {
-            return None;
-        }
-        let tree = leaves.map_or_else(|| self.tree(&witness), |it| Arc::new(VouchTree::new(it)));
-        (tree.root() == root).then(|| {
-            self.0.write().insert(witness, (vouch, tree.clone(), hint, asked));
+        (tree.root() == vouch.value.root).then(|| {
+            self.0.write().insert(vouch.value.witness, (vouch, tree.clone(), hint, asked));
             tree
         })
     }
 
-    pub fn has_room(&self, leaves: usize) -> bool {
-        let held = self.0.read();
-        let all: usize = held.values().map(|(_, tree, ..)| tree.leaves().len()).sum();
-        all + leaves <= LEAVES_MAX || leaves * held.len() <= LEAVES_MAX
+    /// Whether `witness` may have a tree of so many `leaves`, at a server with so many `groups`.
+    pub fn has_room(&self, (witness, leaves): (&PublicKey, usize), groups: usize) -> bool {
+        let (held, most) = (self.0.read(), LEAVES_MAX + LEAVES_PER_GROUP * groups);
+        let others = held.iter().filter(|(key, _)| *key != witness);
+        let others: usize = others.map(|(_, (_, tree, ..))| tree.len()).sum();
+        leaves <= VOUCHED_GROUPS_MAX && (others + leaves <= most || leaves * held.len() <= most)
     }
 
     /// Drops those that no reader would take at `now`, so that former witnesses hold no memory.

@@ -1,31 +1,55 @@
 //! Which of this server's groups each other server is a witness of, kept by what has changed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
-use guildhall_machine::{Group, Phase, View, diff};
-use guildhall_protocol::{Chain, GroupId, Hash, Hint};
+use guildhall_machine::{Group, Known, Phase, View, diff};
+use guildhall_protocol::{Chain, GroupId, Hash, Hint, PublicKey, Tag, VouchTree, hash};
 use guildhall_replica::Shard;
+use imbl::OrdMap;
 
 use crate::Authority;
 use crate::witnesses::{possible_rivals, predecessor_of, witnesses_of};
 
 /// Groups that each look takes in turn though they have not changed, since invites end with time.
 const REFRESHED_AT_ONCE: usize = 256;
+const LAST: Hash = Hash([0xff; 32]);
 
-pub type Chains = Arc<[Arc<Chain>]>;
+/// The chains that one witness is to vouch for, by their servers and their leaves.
+pub type Chains = OrdMap<Name, Wanted>;
+type Name = (PublicKey, Hash);
 
-/// A group's witnesses, each with a chain to vouch for, and the last record of each branch that is known.
+#[derive(Clone)]
+pub struct Wanted {
+    chain: Arc<Chain>,
+    /// No other branch of it is known, and no loss is stored.
+    is_plain: bool,
+}
+
+/// Of two with one name.
+impl PartialEq for Wanted {
+    fn eq(&self, other: &Self) -> bool {
+        self.is_plain == other.is_plain
+    }
+}
+
+fn name(chain: &Chain) -> Name {
+    (chain.current().server, VouchTree::leaf(chain.last()))
+}
+
+/// A group's witnesses, each with a chain to vouch for, and a digest of the branches that are known.
 #[derive(Default)]
 struct Entry {
-    chains: Vec<(Hint, Arc<Chain>)>,
-    branches: Vec<Hash>,
+    chains: Box<[(Arc<Hint>, Wanted)]>,
+    branches: Option<Hash>,
 }
 
 impl PartialEq for Entry {
     fn eq(&self, other: &Self) -> bool {
-        let [own, others] =
-            [self, other].map(|it| it.chains.iter().map(|(hint, chain)| (hint, chain.last())));
+        let [own, others] = [self, other]
+            .map(|it| it.chains.iter().map(|(hint, it)| (hint, it.chain.last(), it.is_plain)));
         own.eq(others) && self.branches == other.branches
     }
 }
@@ -33,8 +57,9 @@ impl PartialEq for Entry {
 #[derive(Default)]
 pub struct Witnessed {
     seen: Vec<Arc<View>>,
+    /// Only those that have any witness.
     groups: BTreeMap<GroupId, Entry>,
-    of: BTreeMap<Hint, BTreeSet<GroupId>>,
+    of: BTreeMap<Arc<Hint>, Chains>,
     /// The last that was taken in turn.
     refreshed: Option<GroupId>,
 }
@@ -46,47 +71,78 @@ impl Witnessed {
         self.seen.resize(views.len(), Arc::default());
         let (after, before) = (self.refreshed.unwrap_or(GroupId::ZERO), self.groups.keys());
         let turn = self.groups.range(after..).map(|it| it.0).chain(before).take(REFRESHED_AT_ONCE);
-        let turn = Vec::from_iter(turn.copied());
-        self.refreshed = turn.last().copied();
-        let mut groups = BTreeSet::from_iter(turn);
+        let mut groups = Vec::from_iter(turn.copied());
+        self.refreshed = groups.last().copied();
         for (old, new) in self.seen.iter().zip(&views) {
             groups.extend(diff(&old.groups, &new.groups).map(|it| it.0.group));
             groups.extend(diff(&old.directory, &new.directory).map(|it| *it.0));
             groups.extend(diff(&old.stored_losses, &new.stored_losses).map(|it| *it.0));
         }
+        groups.sort_unstable();
+        groups.dedup();
         let mut changed = BTreeSet::new();
         for group in groups {
             let view = &views[authority.replica.config.log_of(group)];
-            let (old, new) =
-                (self.groups.remove(&group).unwrap_or_default(), entry(authority, view, group));
+            let new = self.entry(authority, view, group);
+            let old = self.groups.remove(&group).unwrap_or_default();
             if old != new {
-                old.chains
-                    .iter()
-                    .for_each(|(hint, _)| _ = self.of.get_mut(hint).map(|it| it.remove(&group)));
-                new.chains.iter().for_each(|(hint, _)| {
-                    _ = self.of.entry(hint.clone()).or_default().insert(group)
-                });
+                for (hint, Wanted { chain, .. }) in &old.chains {
+                    self.of.get_mut(hint).map(|it| it.remove(&name(chain)));
+                }
+                for (hint, wanted) in &new.chains {
+                    let chains = self.of.entry(hint.clone()).or_default();
+                    chains.insert(name(&wanted.chain), wanted.clone());
+                }
                 changed.extend(old.chains.iter().chain(&new.chains).map(|it| it.0.clone()));
             }
-            self.groups.extend(view.held(group).next().map(|_| (group, new)));
+            self.groups.extend((!new.chains.is_empty()).then_some((group, new)));
         }
         self.seen = views;
-        self.of.retain(|_, groups| !groups.is_empty());
-        let chains_of = |hint: &Hint| {
-            let entries =
-                self.of.get(hint).into_iter().flatten().flat_map(|it| &self.groups[it].chains);
-            entries.filter(|it| it.0 == *hint).map(|it| it.1.clone()).collect()
+        self.of.retain(|_, chains| !chains.is_empty());
+        let chains_of = |hint| self.of.get(hint).cloned().unwrap_or_default();
+        changed.iter().map(|hint| (Hint::clone(hint), chains_of(hint))).collect()
+    }
+
+    fn entry(&self, authority: &Authority, view: &View, group: GroupId) -> Entry {
+        let chains = Vec::from_iter(view.held(group).flat_map(|it| chains_of(authority, it)));
+        let known = authority.replica.known(group).filter(|_| !chains.is_empty());
+        let wanted = |(hint, chain): (Hint, Arc<Chain>)| {
+            let is_only = |it: &Arc<Known>| it.chain.last() == chain.last() && it.rivals.is_empty();
+            let is_plain =
+                known.as_ref().is_none_or(is_only) && authority.stored_loss(group).is_none();
+            let shared = self.of.get_key_value(&hint).map(|(hint, _)| hint.clone());
+            (shared.unwrap_or_else(|| Arc::new(hint)), Wanted { chain, is_plain })
         };
-        changed.into_iter().map(|hint| (hint.clone(), chains_of(&hint))).collect()
+        let lasts = |known: &Known| Vec::from_iter(known.branches().map(|it| it.chain.last()));
+        let branches = known.as_ref().map(|it| hash(Tag::Server, &lasts(it)));
+        Entry { chains: chains.into_iter().map(wanted).collect(), branches }
     }
 }
 
-fn entry(authority: &Authority, view: &View, group: GroupId) -> Entry {
-    let chains = Vec::from_iter(view.held(group).flat_map(|it| chains_of(authority, it)));
-    let known = authority.replica.known(group).filter(|_| !chains.is_empty());
-    Entry {
-        chains,
-        branches: known.iter().flat_map(|it| it.branches()).map(|it| it.chain.last()).collect(),
+/// Those of a witness's chains that its polls must look at.
+#[derive(Default)]
+pub struct Open {
+    seen: (Chains, Arc<VouchTree>),
+    unsettled: BTreeSet<Name>,
+}
+
+impl Open {
+    /// All but the plain ones that `tree` has. Of those, one stands for each server.
+    pub fn among(&mut self, chains: &Chains, tree: &Arc<VouchTree>) -> Vec<Arc<Chain>> {
+        let (old, old_tree) = std::mem::replace(&mut self.seen, (chains.clone(), tree.clone()));
+        let next = |(server, _): &Name| chains.range((Excluded((*server, LAST)), Unbounded)).next();
+        let firsts = successors(chains.iter().next(), |(name, _)| next(name));
+        let firsts = Vec::from_iter(firsts.map(|(name, _)| *name));
+        self.unsettled.extend(diff(&old, chains).map(|it| *it.0));
+        if old_tree.root() != tree.root() {
+            for leaf in old_tree.beyond(tree) {
+                self.unsettled.extend(firsts.iter().map(|(server, _)| (*server, leaf)));
+            }
+        }
+        let is_open = |it: &Wanted| !it.is_plain || !tree.has(it.chain.last());
+        self.unsettled.retain(|name| chains.get(name).is_some_and(is_open));
+        let firsts = firsts.iter().filter(|it| !self.unsettled.contains(it));
+        self.unsettled.iter().chain(firsts).map(|it| chains[it].chain.clone()).collect()
     }
 }
 

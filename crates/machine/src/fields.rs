@@ -47,6 +47,7 @@ impl View {
             erasures: _,
             unsaved_copies: _,
             unfolded_commits: _,
+            arrivals: _,
         } = self;
         // Its index of users has no order.
         let indexed = accounts.handles().values().filter(|user| accounts.has(user)).count();

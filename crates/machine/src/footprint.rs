@@ -50,6 +50,8 @@ pub struct Footprint {
     /// Each one's whole footprint, and that of its circles.
     groups: OrdMap<TenureId, (u64, u64)>,
     groups_bytes: u64,
+    /// No group has ever had more.
+    most: u64,
     memberships: u64,
     /// By [`Length`].
     chains_bytes: [u64; 3],
@@ -121,6 +123,7 @@ impl Footprint {
                 Some(_) => next.groups.insert(id, (next.of_group(id) + added - removed, circles)),
                 None => next.groups.remove(&id),
             };
+            next.most = next.most.max(next.of_group(id));
         }
         for (_, old, new) in diff(&old.directory, &new.directory) {
             old.inspect(|it| next.chains_bytes[Length::of(it) as usize] -= of_known(it));
@@ -141,6 +144,12 @@ impl Footprint {
 
     pub fn of_group(&self, id: TenureId) -> u64 {
         self.groups.get(&id).map_or(0, |it| it.0)
+    }
+
+    /// The groups that take at least so many `bytes`.
+    pub fn groups_over(&self, bytes: u64) -> impl Iterator<Item = TenureId> {
+        let groups = self.groups.iter().take(if bytes <= self.most { usize::MAX } else { 0 });
+        groups.filter(move |(_, it)| it.0 >= bytes).map(|(id, _)| *id)
     }
 
     pub fn of_circles(&self, id: TenureId) -> u64 {

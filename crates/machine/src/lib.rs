@@ -16,6 +16,7 @@ mod backlog;
 mod beat_rows;
 mod beats;
 mod busy_seconds;
+mod census;
 mod channels;
 mod charges;
 mod checked;
@@ -107,6 +108,7 @@ pub use ancestry::{Ancestry, Keeper, Process, Span, process_of};
 pub use backlog::Backlog;
 pub use beat_rows::{Beat, BeatStep, Beats};
 pub use beats::Stamp;
+pub use census::{Census, Part};
 pub use charges::{
     Cause, Caused, Charge, ENTRY_BYTES, FREE_PER_HOUR, charge, content_bytes, removes,
 };

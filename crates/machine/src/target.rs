@@ -80,8 +80,16 @@ impl View {
     }
 
     /// Whether there are too many incoming copies for another group's.
-    pub fn is_full_of_copies(&self) -> bool {
-        self.groups.values().filter(|held| held.tenure.incoming().is_some()).count() >= COPIES_MAX
+    pub fn is_full_of_copies(&mut self) -> bool {
+        let is_incoming = |held: &Arc<Group>| held.tenure.incoming().is_some();
+        let all = || self.groups.values().filter(|it| is_incoming(it)).map(|it| it.id());
+        let arrivals = self.arrivals.get_or_insert_with(|| all().collect());
+        if arrivals.len() >= COPIES_MAX {
+            let is_here = |id: &&TenureId| self.groups.get(*id).is_some_and(is_incoming);
+            *arrivals = arrivals.iter().filter(is_here).copied().collect();
+        }
+        debug_assert!(all().all(|id| arrivals.contains(&id)), "only an offer begins a copy");
+        arrivals.len() >= COPIES_MAX
     }
 
     /// How much of the copies' blocks no checkpoint has stored.
@@ -243,15 +251,16 @@ impl View {
         if !later || !is_ours || self.has_activated(id) || !copies.iter().copied().all(may_go) {
             return None;
         }
-        if copies.is_empty() && self.rules().has(Rule::Limits) && self.is_full_of_copies() {
+        let superseded: Vec<_> = copies.iter().map(|(tenure, _)| tenure.id).collect();
+        if superseded.is_empty() && self.rules().has(Rule::Limits) && self.is_full_of_copies() {
             return None;
         }
-        let superseded: Vec<_> = copies.iter().map(|(tenure, _)| tenure.id).collect();
         superseded.into_iter().for_each(|id| self.discard_for(id, Some(&known.chain), changes));
         self.offers.insert(id.group, (id.number, attempt));
         let tenure =
             TenureState::new(id, attempt, known.chain.clone(), key, Phase::Incoming(incoming));
         self.begin_copy(tenure, changes);
+        self.arrivals.iter_mut().for_each(|it| _ = it.insert(id));
         // The directory is public, and would show that a copy has begun. But a tenure that a
         // restored server still believes in must stand down.
         let mut earlier = self.groups.range(TenureId { number: 0, ..id }..id);

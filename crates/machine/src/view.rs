@@ -49,6 +49,8 @@ pub struct View {
     pub unsaved_copies: OrdMap<TenureId, usize>,
     /// The commits of each that a start has found in the log, and not yet folded. Not replicated.
     pub unfolded_commits: OrdMap<TenureId, u64>,
+    /// All incoming copies and some former ones, once they have been counted. Not replicated.
+    pub arrivals: Option<imbl::OrdSet<TenureId>>,
 }
 
 /// What open tails must hear of since the last view.

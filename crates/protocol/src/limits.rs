@@ -72,11 +72,11 @@ pub const WANTED_VOUCHES_MAX: usize = 16;
 /// Servers whose groups one vouch is asked for.
 pub const VOUCHED_SERVERS_MAX: usize = 16;
 /// Groups in one vouch. The readers of further ones ask that witness themselves.
-pub const VOUCHED_GROUPS_MAX: usize = 250_000;
+pub const VOUCHED_GROUPS_MAX: usize = 2_000_000;
 /// A server's runs of which a witness keeps the last tick.
 pub const WITNESSED_RUNS_MAX: usize = 3;
 /// Hashes from a group up to its vouch's root.
-pub const VOUCH_PATH_MAX: usize = 18;
+pub const VOUCH_PATH_MAX: usize = 24;
 /// How long a target keeps an owner's mandate for the source's offer.
 pub const MANDATE_S: u32 = 300;
 /// Heads in a mandate.

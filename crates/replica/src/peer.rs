@@ -44,6 +44,8 @@ pub enum PeerRequest {
     Settled { tenure: TenureId },
     /// By a handoff's target: what became of the attempt to begin this tenure?
     Fate { tenure: TenureId, attempt: u64 },
+    /// By the same: which of these tenures may lack that?
+    Cards { tenures: Vec<TenureId>, card: Signed<Card> },
     /// By a handoff's source, once the target has accepted: is there room for this much more, on
     /// disk and in memory?
     Fits { tenure: TenureId, attempt: u64, bytes: u64, footprint: u64 },
@@ -212,7 +214,7 @@ pub enum ReplicaRequest {
     /// Keep this vouch. `No` says that the replica lacks its leaves.
     Vouch {
         vouch: (guildhall_protocol::Hint, Signed<Vouch>),
-        leaves: Option<Vec<Hash>>,
+        leaves: Option<Leaves>,
         asked: Time,
     },
     /// Ask `server` this, since the asker gets no reply from it.
@@ -302,11 +304,7 @@ pub enum PeerFrame {
     /// The statement of a tail's frame, or of a standby's last cut.
     Relayed(Signed<guildhall_protocol::Statement>),
     Leases(guildhall_tenure::lease::Reply),
-    /// How a vouch's leaves differ from those that the asker holds. With no `removed`, a page of them all.
-    Leaves {
-        added: Vec<Hash>,
-        removed: Option<Vec<Hash>>,
-    },
+    Leaves(Leaves),
     /// The answer to a beat, with the copies that do not bear their stamps.
     Beaten {
         receipt: crate::beat::Receipt,
@@ -318,6 +316,19 @@ pub enum PeerFrame {
         is_whole: bool,
     },
     StoppedCleanly,
+    /// The places in a list of `Cards` of those that need a `Card`, and of those to be asked about later.
+    Cards {
+        owed: Vec<u16>,
+        later: Vec<u16>,
+    },
+}
+
+/// How a vouch's leaves differ from those that the receiver holds. With no `removed`, all of them or a page.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[doc(hidden)]
+pub struct Leaves {
+    pub added: Vec<Hash>,
+    pub removed: Option<Vec<Hash>>,
 }
 
 /// How much of a home's key changes one process has.

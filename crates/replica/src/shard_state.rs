@@ -8,7 +8,7 @@ use guildhall_host::{Duties, Host};
 use guildhall_machine::footprint::Footprint;
 use guildhall_machine::history::{Archive, Reach, ReadError, Search};
 use guildhall_machine::{
-    Changes, Folded, Group, Manifest, Phase, Process, TenureId, TenureState, View, diff,
+    Census, Changes, Folded, Manifest, Process, TenureId, TenureState, View,
 };
 use guildhall_protocol::{Hint, Salt};
 use guildhall_store::{Key, Space};
@@ -52,8 +52,8 @@ pub struct ShardState {
     footprint: Mutex<Footprint>,
     /// Changes whenever a tenure changes phase.
     pub phases: watch::Sender<()>,
-    /// See [`Self::unsettled`].
-    unsettled: Mutex<BTreeSet<TenureId>>,
+    /// That of the latest view, under whose lock it changes.
+    census: Mutex<Census>,
     /// While this replica leads: takes the tenures that may have homes to tell of their chain.
     pub untold: Mutex<Option<mpsc::UnboundedSender<TenureId>>>,
     /// While this replica leads: those homes that do not answer.
@@ -105,9 +105,7 @@ impl ShardState {
             checkpoints: Checkpoints::new(&archive, &view),
             archive,
             footprint: Footprint::default().after(&View::default(), &view).into(),
-            unsettled: Mutex::new(
-                view.groups.values().filter(|it| is_unsettled(it)).map(|it| it.id()).collect(),
-            ),
+            census: Census::of(&view).into(),
             views: watch::Sender::new(Arc::new(view)),
             phases: watch::Sender::new(()),
             untold: Mutex::default(),
@@ -145,8 +143,14 @@ impl ShardState {
 
     /// The tenures that are in a handoff or have stopped. It is up to date once [`Self::phases`] has changed.
     pub fn unsettled(&self) -> Vec<Arc<TenureState>> {
-        let (ids, view) = (self.unsettled.lock().clone(), self.view());
-        ids.iter().filter_map(|id| Some(view.groups.get(id)?.tenure.clone())).collect()
+        let (view, census) = self.census();
+        census.unsettled.iter().map(|id| view.groups[id].tenure.clone()).collect()
+    }
+
+    /// The latest view, and its census.
+    pub fn census(&self) -> (Arc<View>, Census) {
+        let view = self.views.borrow();
+        (view.clone(), self.census.lock().clone())
     }
 
     /// About what the latest view keeps in memory.
@@ -206,16 +210,13 @@ impl ShardState {
         let mut old = view;
         let footprint = self.footprint().after(&self.view(), &old);
         *self.footprint.lock() = footprint;
+        let (last, mut census) = self.census();
+        census.follow(&last, &old);
         self.views.send_modify(|view| {
+            *self.census.lock() = census;
             std::mem::swap(view, &mut old);
             wake_tails(&self.hubs, &self.fanout, view, &changes);
         });
-        for (id, _, group) in diff(&old.groups, &self.view().groups) {
-            match group.is_some_and(|it| is_unsettled(it)) {
-                true => self.unsettled.lock().insert(*id),
-                false => self.unsettled.lock().remove(id),
-            };
-        }
         if changes.reset || !changes.phases.is_empty() {
             self.phases.send_replace(());
         }
@@ -291,10 +292,6 @@ impl ShardState {
         let read = self.host.threads.history(async move { read(&state.archive, Reach::Bulk) });
         self.unless_given_up(read).await
     }
-}
-
-fn is_unsettled(group: &Group) -> bool {
-    !matches!(group.tenure.phase, Phase::Serving | Phase::Standby)
 }
 
 /// Tells the hubs of a log what a new view changed.

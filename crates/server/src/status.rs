@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use guildhall_host::{FailedCall, FailingDuty};
-use guildhall_machine::{Group, Halt, Phase};
+use guildhall_machine::{Census, Group, Halt, Phase, View};
 use guildhall_protocol::{GroupId, Hint, PublicKey, Time};
+use guildhall_replica::Shard;
 use serde::{Deserialize, Serialize};
 
 use crate::stops::Stop;
@@ -160,10 +161,10 @@ pub struct GroupStatus {
 }
 
 impl GroupStatus {
-    fn all(view: &guildhall_machine::View) -> impl Iterator<Item = Self> {
-        view.groups.iter().filter_map(|(id, group)| {
+    fn all((view, census): &(Arc<View>, Census)) -> impl Iterator<Item = Self> {
+        not_plain(view, census).filter_map(|group| {
             let (status, unfolded) =
-                (Self::of(group)?, view.unfolded_commits.get(id).unwrap_or(&0));
+                (Self::of(group)?, view.unfolded_commits.get(&group.id()).unwrap_or(&0));
             let copied = status.copied.max(view.last_cut(group).date());
             Some(Self { commits: status.commits + unfolded, copied, ..status })
         })
@@ -212,6 +213,14 @@ impl GroupStatus {
     }
 }
 
+/// All tenures but those that are simply served, and whose chain nobody contests. In order.
+fn not_plain<'a>(view: &'a View, census: &Census) -> impl Iterator<Item = &'a Arc<Group>> {
+    let contested = census.contested.iter().flat_map(|it| view.held(*it)).map(|it| it.id());
+    let copies = census.copies.iter().map(|it| it.1);
+    let ids = BTreeSet::from_iter(census.unsettled.iter().copied().chain(copies).chain(contested));
+    ids.into_iter().map(|id| &view.groups[&id])
+}
+
 fn cause_of(halt: &Halt) -> &'static str {
     match halt {
         Halt::LongerChain => "stood down: shown a later chain than this data has",
@@ -239,7 +248,11 @@ impl Server {
     /// Each log's whole state, for tests that compare replicas.
     #[doc(hidden)]
     pub fn fields(&self) -> Vec<BTreeMap<String, String>> {
-        self.replica.shards.iter().map(|shard| shard.view().fields()).collect()
+        let fields = |(view, census): (Arc<View>, Census)| {
+            assert_eq!(census, Census::of(&view), "a census has not followed its view");
+            view.fields()
+        };
+        self.replica.shards.iter().map(|shard| fields(shard.state.census())).collect()
     }
 
     /// [`Status::serving`], which looks at no group.
@@ -255,28 +268,33 @@ impl Server {
             && self.replica.yields().is_none()
     }
 
-    /// [`Status::holds_every_group`], which stops at the first group that is served or held.
+    /// [`Status::holds_every_group`], which looks at no group while any is served.
     pub fn holds_every_group(&self) -> bool {
-        let views = Vec::from_iter(self.replica.shards.iter().map(|shard| shard.view()));
-        let groups =
-            || views.iter().flat_map(|view| view.groups.values().map(move |it| (it, view)));
+        let views = Vec::from_iter(self.replica.shards.iter().map(|shard| shard.state.census()));
         let place = (self.replica.config.key.public(), self.replica.shards[0].log.now());
-        !groups().any(|(it, _)| it.tenure.governs())
-            && groups().any(|(it, view)| Stop::of(it, view, place, false) == Some(Stop::Held))
+        // A standby's copy is held only once the chain has come to this server.
+        let has_held = |(view, census): &(Arc<View>, Census)| {
+            let own = view.directory.at(place.0).flat_map(|it| view.held(it.chain.group()));
+            let mut groups = census.unsettled.iter().map(|id| &view.groups[id]).chain(own);
+            groups.any(|it| Stop::of(it, view, place, false) == Some(Stop::Held))
+        };
+        views.iter().all(|(_, census)| census.governed == 0) && views.iter().any(has_held)
     }
 
     /// The replica's status.
     pub fn status(&self) -> Status {
         let logs: Vec<_> = self.replica.shards.iter().map(|shard| shard.status()).collect();
-        let views: Vec<_> = self.replica.shards.iter().map(|shard| shard.view()).collect();
-        let groups = || views.iter().flat_map(|view| view.groups.values());
+        let views: Vec<_> = self.replica.shards.iter().map(|shard| shard.state.census()).collect();
+        let groups = || {
+            let of = |(view, census): &'_ (Arc<View>, Census)| {
+                Vec::from_iter(not_plain(view, census).map(|it| (it.clone(), view.clone())))
+            };
+            views.iter().flat_map(of)
+        };
         let (own, now) = (self.replica.config.key.public(), self.replica.shards[0].log.now());
-        let stops = Vec::from_iter(views.iter().flat_map(|view| {
-            let groups = view.groups.values();
-            groups.filter_map(move |it| {
-                let is_target_silent = self.authority.is_target_silent(it.id());
-                Some((Stop::of(it, view, (own, now), is_target_silent)?, it.id().group))
-            })
+        let stops = Vec::from_iter(groups().filter_map(|(it, view)| {
+            let is_target_silent = self.authority.is_target_silent(it.id());
+            Some((Stop::of(&it, &view, (own, now), is_target_silent)?, it.id().group))
         }));
         let with = |stop| Vec::from_iter(stops.iter().filter(|it| it.0 == stop).map(|it| it.1));
         let uncopied =
@@ -296,8 +314,8 @@ impl Server {
             disk: self.replica.space.status(),
             group_memory_bytes: self.replica.memory.held_bytes(),
             group_memory_limit_bytes: self.replica.memory.groups_limit_bytes(),
-            full_groups: groups().filter_map(|group| self.as_full(group)).collect(),
-            groups: groups().filter(|group| group.tenure.governs()).count(),
+            full_groups: self.replica.shards.iter().flat_map(|it| self.full_groups(it)).collect(),
+            groups: views.iter().map(|(_, census)| census.governed).sum(),
             held_groups: with(Stop::Held).len(),
             superseded_groups: with(Stop::Superseded),
             disputed_groups: with(Stop::Disputed),
@@ -310,7 +328,7 @@ impl Server {
             .concat(),
             awaited_witness: self.authority.awaited_witness().map(|it| it.server),
             is_emptied: self.is_emptied(),
-            kept_orders: (groups().map(|group| group.id().group))
+            kept_orders: (groups().map(|(group, _)| group.id().group))
                 .filter(|group| self.replica.filed(*group).is_some_and(|it| it.order.is_some()))
                 .collect(),
             lacks_room_for: self
@@ -320,7 +338,7 @@ impl Server {
                 .into_iter()
                 .map(Into::into)
                 .collect(),
-            accounts: views[0].accounts.len(),
+            accounts: views[0].0.accounts.len(),
             open_tails: self.replica.fanout.open_tails(),
             open_trunks: self.replica.trunks.count(),
             damaged_values: self
@@ -344,18 +362,20 @@ impl Server {
             unreached,
             failed_calls,
             not_reloaded: None,
-            unsettled: views.iter().flat_map(|view| GroupStatus::all(view)).collect(),
+            unsettled: views.iter().flat_map(GroupStatus::all).collect(),
             fronts: self.fronts.recent(),
         }
     }
 
-    fn as_full(&self, group: &Group) -> Option<FullGroup> {
-        let id = group.tenure.governs().then(|| group.id())?;
-        let share = match self.replica.space.is_past_share(group) {
-            true => "disk",
-            false => self.replica.memory.is_stopped(id).then_some("memory")?,
-        };
-        Some(FullGroup { group: id.group, share: share.into() })
+    fn full_groups(&self, shard: &Shard) -> Vec<FullGroup> {
+        let ((view, census), replica) = (shard.state.census(), &self.replica);
+        let memory = replica.memory.stopped(&shard.state).into_iter().map(|id| (id, "memory"));
+        let disk = replica.space.past_share(&view, &census).into_iter().map(|id| (id, "disk"));
+        let mut shares = BTreeMap::from_iter(memory);
+        shares.extend(disk);
+        shares.retain(|id, _| view.groups.get(id).is_some_and(|it| it.tenure.governs()));
+        let full = shares.into_iter();
+        full.map(|(id, share)| FullGroup { group: id.group, share: share.into() }).collect()
     }
 
     fn unreached(&self) -> Vec<Unreached> {

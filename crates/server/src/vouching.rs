@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use guildhall_authority::SMALL_LEAVES;
-use guildhall_machine::{View, Witnessed};
+use guildhall_machine::{Part, View, Witnessed};
 use guildhall_protocol::{
     ChainPart, Frame, GroupId, Hash, Problem, PublicKey, Signed, Tagged, Tick, Vouch,
 };
@@ -39,8 +39,8 @@ impl Server {
             let tree = authority.vouch_tree(&servers);
             let key = &replica.config.key;
             let vouch = key.sign(Vouch { witness: key.public(), time, root: tree.root() });
-            let leaves = (tree.root() != root && tree.leaves().len() <= SMALL_LEAVES)
-                .then(|| tree.leaves().to_vec());
+            let leaves = (tree.root() != root && tree.len() <= SMALL_LEAVES)
+                .then(|| tree.leaves().collect());
             Frame::Vouch { vouch, leaves, ticks: ticks.unwrap_or_default(), is_time_in_doubt }
         };
         Ok(self.replica.host.threads.read(sign).await)
@@ -68,8 +68,8 @@ impl Server {
         saved.chain(self.unsaved_ticks.lock().of(server)).for_each(|it| kept.keep(it.clone()));
         let governs = views.iter().any(|view| view.directory.at(*server).next().is_some());
         let is_standby = || {
-            let mut groups = views.iter().flat_map(|view| view.groups.values());
-            groups.any(|group| group.tenure.chain.provisions().standby == Some(*server))
+            let mut shards = self.replica.shards.iter();
+            shards.any(|it| it.state.census().1.has(Part::Standby, *server))
         };
         let is_new =
             |it: &Signed<Tick>| it.value.server == *server && !kept.of(server).contains(it);

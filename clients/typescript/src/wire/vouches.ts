@@ -10,7 +10,7 @@ export const WANTED_VOUCHES_MAX = 16;
 /** At `time`, each record under `root` was the last that `witness` knew of its group. */
 export const Vouch = struct({ witness: Key, time: u32, root: Hash });
 
-export const Staple = struct({ witness: Key, time: u32, record: Hash, path: list(Hash, 18), signature: Signature });
+export const Staple = struct({ witness: Key, time: u32, record: Hash, path: list(Hash, 24), signature: Signature });
 export type Staple = Infer<typeof Staple>;
 
 /** `held` is how many records the reader has, and the serial of its card of the authority. */

@@ -6,39 +6,40 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use guildhall_machine::{Caused, Command, Group, HomeStep, Outcome, View};
+use guildhall_machine::{Caused, Command, Group, HomeStep, Outcome, Part, View};
 use guildhall_protocol::{Card, Hint, Problem, PublicKey, Signed};
 use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
 use guildhall_replica::{Answer, Load, bad_request};
 
-use super::queues::{Payment, Queues};
-use super::{Debt, Kind};
+use super::queues::Payment;
+use super::{Debt, Debts, Kind};
 use crate::Authority;
 use crate::peers::Peer;
 
 /// One debt to each server, however many groups name it.
-fn owe(view: &View, creditors: impl Fn(&Group) -> Vec<Hint>, queues: &mut Queues<Debt>) {
-    let groups = view.groups.iter();
-    let owed = groups.flat_map(|(id, group)| creditors(group).into_iter().map(|it| (it, *id)));
-    for (hint, tenure) in BTreeMap::from_iter(owed) {
-        queues.owe(hint, Debt { tenure, kind: Kind::Addresses });
+fn debts<'a, Hints: Iterator<Item = &'a Hint>>(
+    view: &'a View,
+    creditors: impl Fn(&'a Group) -> Hints,
+) -> Debts {
+    let mut owed = BTreeMap::new();
+    for (id, group) in &view.groups {
+        owed.extend(creditors(group).map(|hint| (hint, *id)));
     }
+    let debt = |(hint, tenure): (&Hint, _)| (hint.clone(), Debt { tenure, kind: Kind::Addresses });
+    owed.into_iter().map(debt).collect()
 }
 
 /// A source follows only one step of a move at a time, so it is told before the next.
-pub fn owe_sources(view: &View, queues: &mut Queues<Debt>) {
-    let source =
-        |group: &Group| group.tenure.following.iter().map(|it| it.source.clone()).collect();
-    owe(view, source, queues);
+pub fn to_sources(view: &View) -> Debts {
+    debts(view, |group| group.tenure.following.iter().map(|it| &it.source))
 }
 
-pub fn owe_dependents(view: &View, queues: &mut Queues<Debt>) {
-    let dependents = |group: &Group| {
+pub fn to_dependents(view: &View) -> Debts {
+    debts(view, |group| {
         let homes = group.homes.contacts().filter(|kept| kept.is_told).map(|kept| kept.hint());
         let all = homes.chain(group.tenure.standby()).chain(&group.tenure.ancestry.formers);
-        all.filter(|_| group.tenure.governs()).cloned().collect()
-    };
-    owe(view, dependents, queues);
+        all.filter(|_| group.tenure.governs())
+    })
 }
 
 pub async fn tell(authority: &Arc<Authority>, link: &Peer) -> Option<Payment> {
@@ -62,8 +63,10 @@ impl Authority {
             return Err(bad_request("the card is not valid, or not the caller's own"));
         }
         for shard in &replica.shards {
-            let view = shard.confirmed_view().await?;
-            for group in view.groups.values().filter(|it| it.tenure.has_standby_moved(&hint)) {
+            shard.confirmed_view().await?;
+            let (view, census) = shard.state.census();
+            let groups = view.groups.values().take_while(|_| census.has(Part::Standby, caller));
+            for group in groups.filter(|it| it.tenure.has_standby_moved(&hint)) {
                 let (tenure, time) = (group.id(), group.time(shard.log.now()));
                 let caused = Caused::card(tenure.group, caller);
                 let _allowed = replica.book_caused((group, time), caused, None)?;

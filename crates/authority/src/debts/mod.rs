@@ -10,16 +10,17 @@ mod addresses;
 mod owed;
 mod payment;
 mod queues;
+mod sifting;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::future::join_all;
+use futures::{FutureExt, StreamExt};
+use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use guildhall_flow::{SWEEP_PERIOD, Scheduler, backoff};
 use guildhall_host::Task;
-use guildhall_machine::TenureId;
+use guildhall_machine::{TenureId, View};
 use guildhall_protocol::Hint;
 use guildhall_replica::Shard;
 use tokio::sync::mpsc;
@@ -49,6 +50,9 @@ struct Debt {
     kind: Kind,
 }
 
+/// Each with its creditor.
+type Debts = Vec<(Hint, Debt)>;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Kind {
     /// The tenure, which is here, owes a home in its roster the chain.
@@ -73,11 +77,24 @@ pub async fn pay(authority: Arc<Authority>, shard: Shard) {
     }
 }
 
+/// What `find` finds in all the groups of `shard`, which keeps off the live threads.
+fn search(
+    shard: &Shard,
+    find: impl FnOnce(&View) -> Debts + Send + 'static,
+) -> BoxFuture<'_, Debts> {
+    let view = shard.view();
+    shard.state.host.threads.bulk(move || find(&view)).boxed()
+}
+
 async fn lead(authority: Arc<Authority>, shard: Shard) {
     shard.until_confirmed().await;
     let (stir, mut stirred) = mpsc::unbounded_channel();
     *shard.state.untold.lock() = Some(stir);
-    let mut tenures = Vec::from_iter(shard.view().groups.keys().copied());
+    let (mut tenures, mut searches, mut siftings) = (Vec::new(), FuturesUnordered::new(), FuturesUnordered::new());
+    searches.push(search(&shard, |view| {
+        let chains = view.groups.values().flat_map(|it| owed::chains(it));
+        addresses::to_sources(view).into_iter().chain(chains).collect()
+    }));
     let (mut unannounced, mut reminders) = (Unannounced::default(), 0);
     let [mut sweeps, mut reminding] = [SWEEP_PERIOD, PAUSE_MAX].map(|period| {
         let mut ticks = interval_at(Instant::now() + period, period);
@@ -100,18 +117,24 @@ async fn lead(authority: Arc<Authority>, shard: Shard) {
         (round, payments)
     };
     let (mut queues, mut rounds) = (Queues::default(), FuturesUnordered::new());
-    addresses::owe_sources(&shard.view(), &mut queues);
     let mut told_serial = None;
     loop {
         tenures.sort_unstable();
         tenures.dedup();
         for group in tenures.drain(..).filter_map(|id| shard.view().groups.get(&id).cloned()) {
-            owed::chains(&group, &mut queues);
+            owed::chains(&group).for_each(|(creditor, debt)| queues.owe(creditor, debt));
         }
         rounds.extend(std::iter::from_fn(|| queues.begin()).map(&play));
         tokio::select! {
             biased;
             1.. = stirred.recv_many(&mut tenures, usize::MAX) => {}
+            Some(debts) = searches.next() => {
+                debts.into_iter().for_each(|(creditor, debt)| queues.owe(creditor, debt));
+            }
+            Some(sifted) = siftings.next() => {
+                unannounced.give_back(sifted);
+                unannounced.sweep(replica, &mut queues);
+            }
             Some((Round { line, debts, .. }, payments)) = rounds.next() => {
                 let (creditor, paid) = (line.creditor.clone(), debts.into_iter().zip(payments));
                 let paid = paid.map(|(debt, payment)| match payment {
@@ -128,12 +151,13 @@ async fn lead(authority: Arc<Authority>, shard: Shard) {
             _ = sweeps.tick() => {
                 let serial = replica.card().value.serial;
                 if told_serial.replace(serial) != Some(serial) {
-                    addresses::owe_dependents(&shard.view(), &mut queues);
+                    searches.push(search(&shard, addresses::to_dependents));
                 }
                 unannounced.sweep(replica, &mut queues);
+                siftings.extend(unannounced.take_many().map(|it| sifting::sift(&authority, it)));
             }
             _ = reminding.tick() => {
-                owed::reminders(&shard.view(), reminders, &mut queues);
+                searches.push(search(&shard, move |view| owed::reminders(view, reminders)));
                 reminders += 1;
                 unannounced.look(replica, &shard.view().directory);
             }

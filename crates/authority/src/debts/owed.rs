@@ -8,37 +8,39 @@ use guildhall_protocol::{GroupId, Hint};
 use guildhall_replica::Replica;
 
 use super::queues::Queues;
-use super::{Debt, Kind};
+use super::sifting::{FEW, Sifted};
+use super::{Debt, Debts, Kind};
 
 /// Groups of one log that a home is reminded of at a time. Further ones take turns.
 const REMINDERS_AT_ONCE: usize = 16;
 
 /// Owes the chain to each of the group's homes that has not filed it, and to each former server that
 /// may have a copy.
-pub fn chains(group: &Group, queues: &mut Queues<Debt>) {
-    for kept in group.homes.contacts().filter(|kept| !kept.is_told && group.tenure.governs()) {
-        queues.owe(kept.hint().clone(), Debt { tenure: group.id(), kind: Kind::Chain });
-    }
-    for keeper in group.tenure.ancestry.keepers.iter().filter(|_| group.tenure.governs()) {
-        queues.owe(keeper.hint.clone(), Debt { tenure: group.id(), kind: Kind::News });
-    }
+pub fn chains(group: &Group) -> impl Iterator<Item = (Hint, Debt)> {
+    let untold = group.homes.contacts().filter(|kept| !kept.is_told);
+    let keepers = group.tenure.ancestry.keepers.iter().map(|it| (&it.hint, Kind::News));
+    let all = untold.map(|kept| (kept.hint(), Kind::Chain)).chain(keepers);
+    let all = all.filter(|_| group.tenure.governs());
+    all.map(|(hint, kind)| (hint.clone(), Debt { tenure: group.id(), kind }))
 }
 
 /// Owes homes their groups' chains once more. One that is put back from a backup
 /// has forgotten them, and cannot know whom to ask.
-pub fn reminders(view: &View, round: usize, queues: &mut Queues<Debt>) {
+pub fn reminders(view: &View, round: usize) -> Debts {
     let mut told = BTreeMap::<&Hint, Vec<TenureId>>::new();
     for group in view.groups.values().filter(|it| it.tenure.governs()) {
         for kept in group.homes.contacts().filter(|kept| kept.is_told) {
             told.entry(kept.hint()).or_default().push(group.id());
         }
     }
+    let mut debts = Vec::new();
     for (hint, tenures) in told {
         let turns = tenures.iter().cycle().skip(round * REMINDERS_AT_ONCE % tenures.len());
         for &tenure in turns.take(REMINDERS_AT_ONCE) {
-            queues.owe(hint.clone(), Debt { tenure, kind: Kind::Chain });
+            debts.push((hint.clone(), Debt { tenure, kind: Kind::Chain }));
         }
     }
+    debts
 }
 
 impl Debt {
@@ -56,6 +58,8 @@ impl Debt {
 #[derive(Default)]
 pub struct Unannounced {
     groups: BTreeSet<GroupId>,
+    /// More, most of which will turn out to have it.
+    unsifted: Vec<GroupId>,
     /// What has been looked through, for the card with that serial.
     seen: (Directory, Option<u64>),
 }
@@ -69,13 +73,26 @@ impl Unannounced {
         }
         let tenure = |known: Option<&Arc<Known>>| known.map(|known| known.tenure());
         let new = diff(seen, directory).filter(|(_, old, new)| tenure(*old) != tenure(*new));
-        self.groups.extend(new.map(|(group, ..)| *group));
+        self.unsifted.extend(new.map(|(group, ..)| *group));
         *seen = directory.clone();
+    }
+
+    /// Takes the groups that are to be [sifted](super::sifting), if they are many.
+    pub fn take_many(&mut self) -> Option<Vec<GroupId>> {
+        (self.unsifted.len() > FEW).then(|| std::mem::take(&mut self.unsifted))
+    }
+
+    pub fn give_back(&mut self, Sifted { owed, later }: Sifted) {
+        self.groups.extend(owed);
+        self.unsifted.extend(later);
     }
 
     /// Owes the card to each one's present authority.
     pub fn sweep(&mut self, replica: &Replica, queues: &mut Queues<Debt>) {
         self.seen.1.get_or_insert_with(|| replica.card().value.serial);
+        if self.unsifted.len() <= FEW {
+            self.groups.extend(self.unsifted.drain(..));
+        }
         for known in self.groups.iter().filter_map(|group| replica.known(*group)) {
             if let Some(authority) = authority_of(replica, &known) {
                 queues.owe(authority, Debt { tenure: known.tenure(), kind: Kind::Card });

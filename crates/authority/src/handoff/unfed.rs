@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures::future::{join, join_all};
 use guildhall_flow::SWEEP_PERIOD;
 use guildhall_host::Duty;
-use guildhall_machine::{Group, Phase, TenureId, View};
+use guildhall_machine::{Beats, Census, Group, TenureId, View};
 use guildhall_protocol::{PublicKey, Time};
 use guildhall_replica::Shard;
 use tokio::time::{sleep, timeout};
@@ -30,9 +30,9 @@ fn progress(view: &View, copy: &Group) -> Progress {
 /// Runs on the standby's leader.
 pub async fn watch_feeds(authority: Arc<Authority>, shard: Shard) {
     let (mut seen, mut duties) = (BTreeMap::new(), BTreeMap::new());
-    let mut turn = 0;
+    let (mut turn, mut beats) = (0, Beats::new());
     loop {
-        let unfed = look(&shard.view(), &mut seen);
+        let unfed = look(shard.state.census(), &mut seen, &mut beats);
         report(&shard, &unfed, &mut duties);
         let ids = unfed.values().flatten();
         let count = ids.clone().count();
@@ -43,16 +43,26 @@ pub async fn watch_feeds(authority: Arc<Authority>, shard: Shard) {
     }
 }
 
-/// The unfed copies of each source. `seen` has for how many looks each copy has stood still.
+/// The unfed copies of each source. `seen` has for how many looks each copy has stood still, but for those
+/// whose lines have moved on from the last look's `beats`.
 fn look(
-    view: &View,
+    (view, census): (Arc<View>, Census),
     seen: &mut BTreeMap<TenureId, (Progress, u32)>,
+    beats: &mut Beats,
 ) -> BTreeMap<PublicKey, Vec<TenureId>> {
     let (mut unfed, mut all) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-    for copy in view.groups.values().filter(|it| matches!(it.tenure.phase, Phase::Standby)) {
+    let before = std::mem::replace(beats, view.beats.clone());
+    let shown = |beats: &Beats, line: &u64| beats.get(line).map(|it| it.timing.shown);
+    let still = beats.keys().filter(|line| shown(&before, line) == shown(beats, line));
+    let lines = still.map(|line| Some(*line)).chain([None]);
+    for (line, id) in lines.flat_map(|line| census.copies_on(line).map(move |id| (line, id))) {
+        let copy = &view.groups[&id];
         let Some(source) = copy.tenure.source() else { continue };
-        let now = progress(view, copy);
-        let looks = seen.get(&copy.id()).filter(|it| it.0 == now).map_or(0, |it| it.1 + 1);
+        let now = progress(&view, copy);
+        let looks = match seen.get(&id) {
+            Some((then, looks)) => if *then == now { looks + 1 } else { 0 },
+            None => line.is_some().into(),
+        };
         all.push((copy.id(), (now, looks)));
         if looks >= STILL_LOOKS_MAX {
             unfed.entry(source.server).or_default().push(copy.id());

@@ -8,6 +8,7 @@ use futures::future::BoxFuture;
 use guildhall_flow::{CALL_LIMIT, backoff};
 use guildhall_host::{Lane, Route};
 use guildhall_link::Link;
+use guildhall_machine::Part;
 use guildhall_protocol::Hint;
 use guildhall_replica::peer::{Heard, KeyCursor, PeerFrame, PeerRequest};
 use tokio::time::{Instant, timeout};
@@ -67,10 +68,9 @@ impl Authority {
     fn has_use_for(&self, hint: &Hint, own: &Arc<Followed>) -> bool {
         let lists = self.key_logs.lists_of(hint.server);
         let serving = lists.iter().find(|it| it.list.lock().is_current);
-        let mut views = self.replica.shards.iter().map(|shard| shard.view());
+        let mut shards = self.replica.shards.iter();
         serving.is_none_or(|it| Arc::ptr_eq(it, own))
-            && views
-                .any(|view| view.groups.values().any(|it| it.homes.members_at(&hint.server) > 0))
+            && shards.any(|it| it.state.census().1.has(Part::Home, hint.server))
     }
 
     /// Acts on one page, or waits until there may be one. A failure says whether the home was silent.

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use guildhall_flow::{SWEEP_PERIOD, WAIT_LIMIT};
-use guildhall_machine::{Group, LostKey, TenureId};
-use guildhall_protocol::{KeyChange, Member, MerkleMap, PublicKey};
+use guildhall_machine::{Group, LostKey, TenureId, diff};
+use guildhall_protocol::{Hint, KeyChange, Member, MerkleMap, PublicKey};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::heads::Subject;
@@ -20,6 +20,7 @@ const MEMBERS_AT_ONCE: usize = 32;
 /// In the command that begins a loss. Each of the rest is committed before its user's first request.
 const LOST_KEYS_MAX: usize = 1024;
 
+type Groups = imbl::OrdMap<TenureId, Arc<Group>>;
 type Roster = MerkleMap<Member>;
 
 fn roster(group: &Group) -> Option<&Roster> {
@@ -29,18 +30,18 @@ fn roster(group: &Group) -> Option<&Roster> {
 /// Looks at the rows that have changed since the last time, in the groups that the server governs and
 /// in its copies. It follows their homes, and tries again what is due.
 pub async fn keep_up(authority: Arc<Authority>) {
-    let mut seen = BTreeMap::<TenureId, Roster>::new();
+    let mut seen = vec![Groups::new(); authority.replica.shards.len()];
     loop {
-        let mut now = BTreeMap::new();
-        for group in authority.held_groups() {
-            let Some(new) = roster(&group).cloned() else { continue };
-            let old = seen.remove(&group.id()).unwrap_or_default();
-            now.insert(group.id(), new.clone());
-            if old.root() != new.root() {
-                authority.look_at(group, old).await;
+        for (old, new) in seen.iter_mut().zip(authority.held_groups()) {
+            if !old.ptr_eq(&new) {
+                let (old, looker) = (std::mem::replace(old, new.clone()), authority.clone());
+                let look = move || {
+                    looker.look_at(diff(&old, &new).filter_map(|(_, old, new)| Some((old, new?))))
+                };
+                let hints = authority.replica.host.threads.bulk(look).await;
+                hints.iter().for_each(|hint| authority.follow_keys(hint));
             }
         }
-        seen = now;
         let due = std::mem::take(&mut *authority.key_logs.due.lock());
         authority.bring_up_to_date(due).await;
         authority.key_logs.forget_heads_not_due();
@@ -61,27 +62,29 @@ impl KeyLogs {
 }
 
 impl Authority {
-    fn held_groups(&self) -> Vec<Arc<Group>> {
-        let views = self.replica.shards.iter().map(|shard| shard.view());
-        views.flat_map(|view| Vec::from_iter(view.groups.values().cloned())).collect()
+    /// Those of each log.
+    fn held_groups(&self) -> Vec<Groups> {
+        self.replica.shards.iter().map(|shard| shard.view().groups.clone()).collect()
     }
 
-    /// Follows the homes of the rows that differ from `old`, and notes those that are outdated already.
-    async fn look_at(self: &Arc<Self>, group: Arc<Group>, old: Roster) {
-        let authority = self.clone();
-        let look = move || {
-            let (mut homes, mut due) = (BTreeSet::new(), Vec::new());
-            for (user, row) in roster(&group).into_iter().flat_map(|it| it.changes_from(&old)) {
+    /// Takes groups as they were and are. Of the rows that differ it notes those that are outdated
+    /// already, and returns the homes to follow. Blocks.
+    fn look_at<'a>(
+        &self,
+        groups: impl Iterator<Item = (Option<&'a Arc<Group>>, &'a Arc<Group>)>,
+    ) -> Vec<Hint> {
+        let (mut hints, mut due, none) = (BTreeSet::new(), Vec::new(), Roster::default());
+        for (old, group) in groups {
+            let (old, mut homes) = (old.and_then(|it| roster(it)).unwrap_or(&none), BTreeSet::new());
+            for (user, row) in roster(group).into_iter().flat_map(|it| it.changes_from(old)) {
                 let Some(row) = row.filter(|it| it.keys.recovery.is_some()) else { continue };
                 homes.extend(row.profile.home);
-                due.extend(authority.key_logs.outdates(user, row).then(|| (group.id(), *user)));
+                due.extend(self.key_logs.outdates(user, row).then(|| (group.id(), *user)));
             }
-            let hints = homes.into_iter().flat_map(|home| group.homes.hints_of(home));
-            (Vec::from_iter(hints.cloned()), due)
-        };
-        let (hints, due) = self.replica.host.threads.bulk(look).await;
-        hints.iter().for_each(|hint| self.follow_keys(hint));
+            hints.extend(homes.into_iter().flat_map(|home| group.homes.hints_of(home)));
+        }
         self.key_logs.due.lock().extend(due);
+        hints.into_iter().cloned().collect()
     }
 
     /// Acts on a page of the list of `home`.
@@ -93,7 +96,8 @@ impl Authority {
         let groups = self.held_groups();
         let find = move || {
             let mut outdated = BTreeMap::new();
-            for group in groups.iter().filter(|it| it.homes.members_at(&home) > 0) {
+            let groups = groups.iter().flat_map(Groups::values);
+            for group in groups.filter(|it| it.homes.members_at(&home) > 0) {
                 let outdates = |change: &KeyChange| {
                     let (user, row) = roster(group)?.row_by_path(change.user)?;
                     (row.profile.home == Some(home) && change.outdates(row.keys.number))
@@ -155,7 +159,9 @@ impl Authority {
                 BTreeSet::from_iter(logs.due.lock().iter().copied().filter(|it| it.0 == copy.id()))
             };
             let held = self.tenure(copy.id()).glance()?.group;
-            self.look_at(held, Roster::default()).await;
+            let looker = self.clone();
+            let look = move || looker.look_at([(None, &held)].into_iter());
+            self.replica.host.threads.bulk(look).await.iter().for_each(|it| self.follow_keys(it));
             while copy.homes.all().filter(|(home, _)| logs.hurry(*home, began)).count() > 0 {
                 sleep(Duration::from_millis(50)).await;
             }

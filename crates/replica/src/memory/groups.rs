@@ -159,12 +159,17 @@ impl Memory {
     }
 
     /// Whether any of the group's entries are refused.
-    pub fn is_stopped(&self, id: TenureId) -> bool {
+    fn is_stopped(&self, id: TenureId) -> bool {
         let is_refused = |growth| {
             let room = |scope| self.room_for(Claim::Group(id, growth, scope));
             room(Scope::AnyStream).is_none() || room(Scope::GroupWide).is_none()
         };
         is_refused(Growth::Lasting) || is_refused(Growth::Passing)
+    }
+
+    /// Those of `log`. No group must leave more free than it has, so small ones are looked at only near the limit.
+    pub fn stopped(&self, log: &ShardState) -> Vec<TenureId> {
+        log.footprint().groups_over(self.spare_bytes()).filter(|id| self.is_stopped(*id)).collect()
     }
 
     /// The footprint that all groups together may have.
@@ -174,9 +179,17 @@ impl Memory {
         (memory / GROUPS_DIVISOR).max(inherited + memory / 16 * HEIRS_SIXTEENTHS)
     }
 
-    /// Forgets the groups that have gone.
+    /// Forgets the groups that have gone, and those so far from the limit that their next claim opens them.
     pub(super) fn tidy_edges(&self) {
-        self.edges.retain(|claim| !matches!(claim, Claim::Group(id, ..) if self.held_by(*id) == 0));
+        let spare = self.spare_bytes();
+        let is_near = |id| self.held_by(id) >= spare.max(1);
+        self.edges.retain(|claim| !matches!(claim, Claim::Group(id, ..) if !is_near(*id)));
+    }
+
+    /// A group with less is twice as far from its limit as any edge.
+    fn spare_bytes(&self) -> u64 {
+        let width = self.least_bytes() / EDGE_DIVISOR;
+        self.groups_limit_bytes().saturating_sub(self.held_bytes() + 2 * width)
     }
 
     fn held_by(&self, id: TenureId) -> u64 {

@@ -2,7 +2,7 @@
 //! group that is refused brings about neither, and would stay full of what it no longer needs.
 
 use guildhall_flow::SWEEP_PERIOD;
-use guildhall_machine::{Command, View};
+use guildhall_machine::Command;
 
 use super::Memory;
 use crate::shard::Shard;
@@ -13,10 +13,9 @@ impl Memory {
         loop {
             tokio::time::sleep(SWEEP_PERIOD).await;
             self.tidy_edges();
-            let stopped = |view: &View| {
-                Vec::from_iter(view.groups.values().filter(|it| self.is_stopped(it.id())).cloned())
-            };
-            let (groups, now) = (stopped(&shard.view()), shard.log.now());
+            let (stopped, view, now) = (self.stopped(&shard.state), shard.view(), shard.log.now());
+            let groups = Vec::from_iter(stopped.iter().filter_map(|it| view.groups.get(it).cloned()));
+            drop(view);
             for group in groups {
                 let (tenure, search) = (group.id(), move || group.lapsed_streams(now));
                 for circles in shard.state.host.threads.background(search).await {

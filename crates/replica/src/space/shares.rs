@@ -7,7 +7,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use guildhall_machine::{Group, Write};
+use guildhall_machine::{Census, Group, TenureId, View, Write};
 use guildhall_protocol::{Class, Content, GroupId};
 
 use super::{COMMAND_BYTES, Space, removes};
@@ -105,8 +105,19 @@ impl Space {
         self.state.lock().shares.get(&group).map(|share| share.kept())
     }
 
-    /// Whether `group` is refused for what it has taken, on a server that has room for others.
-    pub fn is_past_share(&self, group: &Group) -> bool {
+    /// The groups of `view` that are refused for what they have taken, on a server that has room for others.
+    pub fn past_share(&self, view: &View, census: &Census) -> Vec<TenureId> {
+        let kept = Census::LONG as i64 * STATE_BYTES as i64;
+        let is_scarce = !self.state.lock().shares.is_empty()
+            || self.room_leaving(Floor::Additions, Some(kept)).0 < 0;
+        let is_past = |id: &&TenureId| self.is_past_share(&view.groups[*id]);
+        match is_scarce {
+            true => view.groups.keys().filter(is_past).copied().collect(),
+            false => census.long.iter().filter(is_past).copied().collect(),
+        }
+    }
+
+    fn is_past_share(&self, group: &Group) -> bool {
         let is_past = |kept| self.room_leaving(Floor::Additions, Some(kept)).0 < 0;
         let kept = self.kept_by(group.id().group).max(kept_at(group, STATE_BYTES));
         kept.is_some_and(is_past) && self.has_room(Floor::Additions)

@@ -15,10 +15,11 @@ const CHARTER_LIFE: Duration = Duration::from_secs(3600);
 pub async fn run(shard: Shard) {
     let (mut leads, mut first_seen) = (shard.log.leads(), BTreeMap::new());
     while leads.wait_for(|leads| *leads).await.is_ok() {
-        let (view, time, salt) = (shard.view(), shard.time(), shard.state.salt());
+        let ((view, census), time, salt) = (shard.state.census(), shard.time(), shard.state.salt());
         let search = move || {
-            let sweeps = view.groups.values().map(|group| group.sweeps(&time, salt));
-            let chartered = view.groups.values().filter(|group| group.is_only_chartered());
+            let groups = || census.sweepable.iter().map(|id| &view.groups[id]);
+            let sweeps = groups().map(|group| group.sweeps(&time, salt));
+            let chartered = groups().filter(|group| group.is_only_chartered());
             let chartered = Vec::from_iter(chartered.map(|group| group.id()));
             (Vec::from_iter(sweeps.filter(|commands| !commands.is_empty())), chartered)
         };

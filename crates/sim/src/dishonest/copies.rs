@@ -103,7 +103,8 @@ pub fn group(request: &PeerRequest) -> Option<GroupId> {
         | PeerRequest::Foretold { tenure, .. }
         | PeerRequest::Inherit { tenure, .. }
         | PeerRequest::Fate { tenure, .. } => Some(tenure.group),
-        PeerRequest::Leases(_) | PeerRequest::Leaves { .. } | PeerRequest::Beat(_) => None,
+        PeerRequest::Cards { .. } => None,
+ PeerRequest::Leases(_) | PeerRequest::Leaves { .. } | PeerRequest::Beat(_) => None,
     }
 }
 
