@@ -137,7 +137,9 @@ impl Authority {
             ReplicaRequest::Checked { tenure, attempt, extent, lent } => {
                 handoff::take_checked(&self.tenure(tenure), attempt, extent, lent).await?
             }
-            ReplicaRequest::Vouch { vouch, leaves, asked } => self.take_vouch(vouch, leaves, asked).await,
+            ReplicaRequest::Vouch { vouch, leaves, asked } => {
+                self.take_vouch(vouch, leaves, asked).await
+            }
             ReplicaRequest::HasStarted if self.has_started() => PeerFrame::Yes,
             ReplicaRequest::Leases { server, round } => leases::relay(&self, server, round).await,
             ReplicaRequest::SpreadKeys => self.await_key_readers().await,

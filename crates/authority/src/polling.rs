@@ -184,7 +184,7 @@ impl Authority {
             let share = async |fellow| {
                 if let Some(PeerFrame::No) = share(fellow, leaves.clone()).await {
                     let all = Leaves { added: shared.leaves().collect(), removed: None };
-share(fellow, Some(all)).await;
+                    share(fellow, Some(all)).await;
                 }
             };
             join_all(replica.config.peers().map(share)).await;
@@ -253,6 +253,7 @@ share(fellow, Some(all)).await;
         let held = self.vouches.tree(&witness);
         let leaves = leaves.filter(|_| held.root() != root);
         let tree = self.tree_after(&witness, held, leaves).await;
-        tree.and_then(|tree| self.vouches.keep(vouch, tree, asked)).map_or(PeerFrame::No, |_| PeerFrame::Yes)
+        tree.and_then(|tree| self.vouches.keep(vouch, tree, asked))
+            .map_or(PeerFrame::No, |_| PeerFrame::Yes)
     }
 }

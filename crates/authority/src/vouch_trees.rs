@@ -7,8 +7,8 @@ use std::sync::Arc;
 use guildhall_machine::{Directory, Known, diff};
 use guildhall_protocol::limits::VOUCHED_GROUPS_MAX;
 use guildhall_protocol::{GroupId, Hash, PublicKey, VouchTree};
-use guildhall_replica::peer::{Leaves, PeerFrame};
 use guildhall_replica::Replica;
+use guildhall_replica::peer::{Leaves, PeerFrame};
 
 /// In one answer.
 pub const PAGE_LEAVES: usize = 15_000;
@@ -45,7 +45,10 @@ impl Knowledge {
         // A chain that is filed between these two is in one of them.
         let unfiled = replica.unfiled_groups().into_iter();
         let unfiled = unfiled.filter_map(|it| Some((it, replica.known(it)?))).collect();
-        Self { unfiled, filed: replica.shards.iter().map(|it| it.view().directory.clone()).collect() }
+        Self {
+            unfiled,
+            filed: replica.shards.iter().map(|it| it.view().directory.clone()).collect(),
+        }
     }
 
     /// The server of a disputed one may not have heard, and asks why it has no vouch.
@@ -98,7 +101,9 @@ impl VouchTrees {
         kept.used = self.uses;
         let chains: usize = self.seen.filed.iter().map(|it| it.len()).sum();
         let most = LEAVES_MAX.max(LEAVES_PER_CHAIN * chains);
-        while self.kept.values().map(|it| it.trees[0].len() + it.changes.len()).sum::<usize>() > most {
+        while self.kept.values().map(|it| it.trees[0].len() + it.changes.len()).sum::<usize>()
+            > most
+        {
             let oldest = self.kept.values().map(|it| it.used).min();
             self.kept.retain(|_, it| Some(it.used) != oldest);
         }
@@ -116,7 +121,8 @@ impl VouchTrees {
             }
             Some(kept) => {
                 let (changes, last) = (std::mem::take(&mut kept.changes), &kept.trees[0]);
-                let with = |wanted| changes.iter().filter(move |it| *it.1 == wanted).map(|it| *it.0);
+                let with =
+                    |wanted| changes.iter().filter(move |it| *it.1 == wanted).map(|it| *it.0);
                 let removed = Vec::from_iter(with(false));
                 let room = VOUCHED_GROUPS_MAX.saturating_sub(last.len());
                 last.changed(&Vec::from_iter(with(true).take(room)), &removed)

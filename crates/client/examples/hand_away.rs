@@ -11,6 +11,8 @@ use guildhall_client::{Client, Environment, Options};
 use guildhall_net::{NetOptions, system_host};
 use guildhall_protocol::{GroupId, Hint, SecretKey};
 
+type Outcome = Result<(), Box<dyn std::error::Error + Send + Sync>>;
+
 #[derive(serde::Deserialize)]
 struct Line {
     id: String,
@@ -18,7 +20,7 @@ struct Line {
     owner_key: String,
 }
 
-async fn hand_away(line: String, target: Hint) -> anyhow::Result<()> {
+async fn hand_away(line: String, target: Hint) -> Outcome {
     let Line { id, server, owner_key } = serde_json::from_str(&line)?;
     let (id, key): (GroupId, SecretKey) = (id.parse()?, owner_key.parse()?);
     let host = system_host(NetOptions::user());
@@ -28,7 +30,7 @@ async fn hand_away(line: String, target: Hint) -> anyhow::Result<()> {
 }
 
 #[tokio::main]
-async fn main() -> anyhow::Result<()> {
+async fn main() -> Outcome {
     let argument = |at| std::env::args().nth(at).unwrap_or_default();
     let (target, at_once): (Hint, usize) = (argument(1).parse()?, argument(2).parse()?);
     let lines: Vec<_> = std::io::stdin().lines().collect::<Result<_, _>>()?;

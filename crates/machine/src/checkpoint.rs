@@ -21,6 +21,7 @@ mod plain;
 mod retries;
 mod save;
 mod seconds;
+mod shared;
 mod table;
 mod witnesses;
 
@@ -37,6 +38,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::save::{Saved, save};
 pub use self::seconds::second_key;
+use self::shared::Shared;
 use self::table::{Rows, fold};
 use super::homes::{HomeRow, HomeRows};
 use super::{FORMAT, Group, Known, Mandates, Refused, TenureId, TenureState, Ticks, View};
@@ -50,6 +52,8 @@ const ROOT: Key = Key { space: [0; 16], index: 0 };
 
 /// About what a member takes in a table.
 const STORED_ROW_BYTES: usize = 100;
+/// Those that one thread loads in a row.
+const GROUPS_IN_A_RUN: usize = 1024;
 
 #[derive(Serialize, Deserialize)]
 struct Root {
@@ -175,11 +179,19 @@ fn load_from(
     let (changes, (vaults, rulings)): (Vec<_>, (Vec<_>, Vec<_>)) = changes.into_iter().collect();
     let (tenures, directory, offers, handles): (Vec<_>, Vec<_>, Vec<_>, Vec<_>) =
         changes.into_iter().collect();
+    let (tenures, directory) = (Vec::from_iter(fold(tenures)), OrdMap::from_iter(fold(directory)));
+    let load_run = |run: &&[(TenureId, u64)]| {
+        let mut shared = Shared::new(&directory);
+        let load = |names: &_| Ok(shared.by(load_group(archive, *names, format, time)?));
+        Vec::from_iter(run.iter().map(load))
+    };
+    let runs = Vec::from_iter(tenures.chunks(GROUPS_IN_A_RUN));
+    let loaded = parallel::map(tenures.len(), &runs, load_run).into_iter().flatten();
     let mut groups = OrdMap::new();
-    for (id, arrival) in fold(tenures) {
-        match load_group(archive, (id, arrival), format, time) {
-            Ok(group) => drop(groups.insert(id, Arc::new(group))),
-            Err(error) => excuse(id, error)?,
+    for ((id, _), group) in tenures.iter().zip(loaded) {
+        match group {
+            Ok(group) => drop(groups.insert(*id, group)),
+            Err(error) => excuse(*id, error)?,
         }
     }
     let view = View {
@@ -187,7 +199,7 @@ fn load_from(
         added: added::load(store)?,
         older_format: u8::try_from(format).ok().filter(|format| *format < FORMAT),
         groups,
-        directory: OrdMap::from_iter(fold(directory)).into(),
+        directory: directory.into(),
         offers: fold(offers).collect(),
         mandates,
         ticks: Arc::new(ticks),

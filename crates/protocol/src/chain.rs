@@ -252,7 +252,7 @@ impl Chain {
     pub fn restore(group: GroupId, records: &[Record]) -> Result<Self, ChainError> {
         let mut chain = Self::empty(group);
         records.iter().try_for_each(|record| chain.link(record, &mut Vec::new()))?;
-        (!records.is_empty()).then_some(chain).ok_or(ChainError::Genesis)
+        (!records.is_empty()).then_some(chain.fitted()).ok_or(ChainError::Genesis)
     }
 
     /// The chain of a new group.
@@ -299,7 +299,14 @@ impl Chain {
         if self.records.is_empty() {
             return Err(ChainError::Genesis);
         }
-        Claim::all_hold(&claims).then_some(self).ok_or(ChainError::Signature)
+        Claim::all_hold(&claims).then_some(self.fitted()).ok_or(ChainError::Signature)
+    }
+
+    /// Most chains have one record, and a server may keep a million.
+    fn fitted(mut self) -> Self {
+        self.records.shrink_to_fit();
+        self.tenures.shrink_to_fit();
+        self
     }
 
     /// Appends `record` if it links, and adds its signatures to `claims`.

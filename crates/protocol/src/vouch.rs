@@ -174,7 +174,8 @@ impl VouchTree {
     /// has crowded on purpose may have none.
     pub fn staple(&self, vouch: &Signed<Vouch>, record: Hash) -> Option<Staple> {
         let (bucket, index) = self.find(&Self::leaf(record))?;
-        let path = Vec::from_iter(self.buckets[bucket].1.path(index).chain(self.above.path(bucket)));
+        let path =
+            Vec::from_iter(self.buckets[bucket].1.path(index).chain(self.above.path(bucket)));
         let (Vouch { witness, time, .. }, signature) = (vouch.value, vouch.signature);
         (path.len() <= VOUCH_PATH_MAX).then_some(Staple { witness, time, record, path, signature })
     }

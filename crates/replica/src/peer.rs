@@ -212,11 +212,7 @@ pub enum ReplicaRequest {
     /// By a backup: a cut of one of so many logs, as a difference from an earlier one.
     Cut { log: u8, logs: u8, since: Option<u64>, seen: guildhall_machine::Seen },
     /// Keep this vouch. `No` says that the replica lacks its leaves.
-    Vouch {
-        vouch: (guildhall_protocol::Hint, Signed<Vouch>),
-        leaves: Option<Leaves>,
-        asked: Time,
-    },
+    Vouch { vouch: (guildhall_protocol::Hint, Signed<Vouch>), leaves: Option<Leaves>, asked: Time },
     /// Ask `server` this, since the asker gets no reply from it.
     Leases { server: Hint, round: crate::lease_round::Round },
     /// `Yes` if this replica has settled the start of that log, or else whether it `StoppedCleanly`.

@@ -7,9 +7,7 @@ use std::sync::{Arc, OnceLock};
 use guildhall_host::{Duties, Host};
 use guildhall_machine::footprint::Footprint;
 use guildhall_machine::history::{Archive, Reach, ReadError, Search};
-use guildhall_machine::{
-    Census, Changes, Folded, Manifest, Process, TenureId, TenureState, View,
-};
+use guildhall_machine::{Census, Changes, Folded, Manifest, Process, TenureId, TenureState, View};
 use guildhall_protocol::{Hint, Salt};
 use guildhall_store::{Key, Space};
 use guildhall_tail::{Fanout, Hub, Hubs, Wakes};

@@ -15,9 +15,9 @@ mod sifting;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{FutureExt, StreamExt};
 use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use guildhall_flow::{SWEEP_PERIOD, Scheduler, backoff};
 use guildhall_host::Task;
 use guildhall_machine::{TenureId, View};
@@ -90,7 +90,8 @@ async fn lead(authority: Arc<Authority>, shard: Shard) {
     shard.until_confirmed().await;
     let (stir, mut stirred) = mpsc::unbounded_channel();
     *shard.state.untold.lock() = Some(stir);
-    let (mut tenures, mut searches, mut siftings) = (Vec::new(), FuturesUnordered::new(), FuturesUnordered::new());
+    let (mut tenures, mut searches, mut siftings) =
+        (Vec::new(), FuturesUnordered::new(), FuturesUnordered::new());
     searches.push(search(&shard, |view| {
         let chains = view.groups.values().flat_map(|it| owed::chains(it));
         addresses::to_sources(view).into_iter().chain(chains).collect()

@@ -65,7 +65,8 @@ async fn ask(authority: &Arc<Authority>, hint: Hint, tenures: Vec<TenureId>) -> 
             break;
         };
         // A liar must not make a group count twice.
-        let places = owed.into_iter().map(|it| (it, true)).chain(later.into_iter().map(|it| (it, false)));
+        let places =
+            owed.into_iter().map(|it| (it, true)).chain(later.into_iter().map(|it| (it, false)));
         for (at, is_owed) in BTreeMap::from_iter(places) {
             let list = if is_owed { &mut sifted.owed } else { &mut sifted.later };
             list.extend(page.get(usize::from(at)).map(|it| it.group));
@@ -85,7 +86,9 @@ impl Authority {
         let (replica, contact) = (&self.replica, Contact::Card(card));
         let _ticket = replica.admission.admit(vec![Load::Errands])?;
         if contact.hint().server != caller || tenures.len() > TENURES_MAX {
-            return Err(bad_request("the card is not the caller's own, or the groups are too many"));
+            return Err(bad_request(
+                "the card is not the caller's own, or the groups are too many",
+            ));
         }
         let mut logs = Vec::new();
         for (shard, inquiry) in replica.shards.iter().zip(&self.inquiries) {

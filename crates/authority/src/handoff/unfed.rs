@@ -60,7 +60,13 @@ fn look(
         let Some(source) = copy.tenure.source() else { continue };
         let now = progress(&view, copy);
         let looks = match seen.get(&id) {
-            Some((then, looks)) => if *then == now { looks + 1 } else { 0 },
+            Some((then, looks)) => {
+                if *then == now {
+                    looks + 1
+                } else {
+                    0
+                }
+            }
             None => line.is_some().into(),
         };
         all.push((copy.id(), (now, looks)));

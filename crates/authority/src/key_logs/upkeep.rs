@@ -75,7 +75,8 @@ impl Authority {
     ) -> Vec<Hint> {
         let (mut hints, mut due, none) = (BTreeSet::new(), Vec::new(), Roster::default());
         for (old, group) in groups {
-            let (old, mut homes) = (old.and_then(|it| roster(it)).unwrap_or(&none), BTreeSet::new());
+            let (old, mut homes) =
+                (old.and_then(|it| roster(it)).unwrap_or(&none), BTreeSet::new());
             for (user, row) in roster(group).into_iter().flat_map(|it| it.changes_from(old)) {
                 let Some(row) = row.filter(|it| it.keys.recovery.is_some()) else { continue };
                 homes.extend(row.profile.home);

@@ -14,7 +14,8 @@ impl Memory {
             tokio::time::sleep(SWEEP_PERIOD).await;
             self.tidy_edges();
             let (stopped, view, now) = (self.stopped(&shard.state), shard.view(), shard.log.now());
-            let groups = Vec::from_iter(stopped.iter().filter_map(|it| view.groups.get(it).cloned()));
+            let groups =
+                Vec::from_iter(stopped.iter().filter_map(|it| view.groups.get(it).cloned()));
             drop(view);
             for group in groups {
                 let (tenure, search) = (group.id(), move || group.lapsed_streams(now));

@@ -341,8 +341,9 @@ fn a_server_that_was_shown_a_rival_can_still_be_handed_the_group() {
         let third = scene.site("third").await;
         let resident = scene.resident(&third).await;
         scene.join(&resident).await;
-        // Or the first server would learn of the rival from it, and make no other handoff.
-        scene.first.each(|from| third.each(|to| scene.world.cut(from.address(), to.address())));
+        // Or the first server would learn of the rival from it, and make no other handoff. The
+        // owner's device tells it too, if it has been told of the group by now.
+        third.each(|node| scene.world.isolate(node.address()));
         let mislead = async |rival| {
             crate::stage::part(&scene, &scene.first, &third);
             show(&scene, &third, rival).await;
