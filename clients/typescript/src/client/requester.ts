@@ -8,6 +8,7 @@ import { randomHex } from "../rules/keys.js";
 import { knownVerdicts } from "../rules/later.js";
 import { LIMITS } from "../rules/limits.js";
 import { firstAlone, Sealer } from "../rules/ordered.js";
+import { foresee } from "../verify/ahead.js";
 import type { Chain } from "../verify/chain.js";
 import {
   type Answer,
@@ -367,6 +368,7 @@ export class Requester {
     const { tenure: asked, chain: known, breaks } = directory;
     const accept = async (first: Frame) => {
       const frame = unlessProblem(first);
+      await foresee(directory.group, directory.chain, frame);
       if (frame.kind === "Chain") directory.learn(frame.value, known?.current.server);
       // Whatever an ended tenure says is dropped, so that a client never goes back to it.
       const statement = frame.kind === "Verdicts" ? frame.value : "statement" in frame ? frame.statement : null;

@@ -5,6 +5,7 @@ import { isChannel } from "../rules/channels.js";
 import { shutOutBy } from "../rules/entry.js";
 import { LIMITS } from "../rules/limits.js";
 import { isForwards, NO_END, newest, newestMessages, skips, windowRange } from "../rules/window.js";
+import { foresee } from "../verify/ahead.js";
 import type { Chain } from "../verify/chain.js";
 import { admitterOf, type Commit, headOfCommit, lastAfterCounted } from "../verify/slots.js";
 import type { Snapshot, StreamState, StreamView } from "../verify/snapshot.js";
@@ -592,6 +593,7 @@ export class Follower {
         opened,
         isIdle ? LIMITS.idleStatusPeriodMs : LIMITS.statusPeriodMs,
       );
+      if (frame) await foresee(directory.group, directory.chain, frame);
       const chain = directory.chain ?? openedUnder;
       if (!frame && chain.current.number > openedUnder.current.number) return;
       if (!frame) throw new Error("the server ended the tail");

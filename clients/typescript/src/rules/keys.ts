@@ -1,6 +1,7 @@
 import type { KeyObject } from "node:crypto";
 import { ED25519_TORSION_SUBGROUP, ed25519 } from "@noble/curves/ed25519.js";
 import { abytes, bytesToHex, concatBytes, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
+import { Recent } from "../recent.js";
 import { type Hex, utf8 } from "../wire/bcs.js";
 import type { Hash, Key, Signed } from "../wire/state.js";
 import { boundId, signBound } from "./binding.js";
@@ -69,9 +70,14 @@ export class SecretKey {
   }
 }
 
+/** The latest claims that `checkAhead` has found to hold. The longest chain has fewer. */
+const checked = new Recent<string, true>();
+const CHECKED_MAX = 4096;
+
 /** ZIP-215, and no key of small order. */
 export function signatureHolds(key: Key, digest: Hash, signature: Hex): boolean {
   if (isSmall(key)) return false;
+  if (!native && checked.has([key, digest, signature].join())) return true;
   const [keyBytes, signed, signatureBytes] = [hexToBytes(key), message(digest), hexToBytes(signature)];
   try {
     // Node accepts a subset of what ZIP-215 does, so only its yes counts.
@@ -85,8 +91,12 @@ export function signatureHolds(key: Key, digest: Hash, signature: Hex): boolean 
 
 export type Claim = Readonly<Parameters<typeof signatureHolds>>;
 
-/** As `signatureHolds` of each. The platform's own Ed25519 runs on other threads, but only its yes counts. */
-export async function allHold(claims: readonly Claim[]): Promise<boolean> {
+export function claimBy<T>(key: Key, digestOf: (value: T) => Hash, { value, signature }: Signed<T>): Claim {
+  return [key, digestOf(value), signature];
+}
+
+/** The platform's own Ed25519 runs on other threads, but only its yes counts. */
+function askPlatform(claims: readonly Claim[]): Promise<boolean[]> {
   const keys = new Map<Key, Promise<CryptoKey>>();
   const isVouchedFor = async ([key, digest, signature]: Claim) => {
     const { subtle } = globalThis.crypto;
@@ -95,10 +105,22 @@ export async function allHold(claims: readonly Claim[]): Promise<boolean> {
     return !isSmall(key) && subtle.verify("Ed25519", imported, hexToBytes(signature), message(digest));
   };
   // An older browser, or a page without TLS, has no such verifier.
-  const vouched = await Promise.all(claims.map((claim) => isVouchedFor(claim).catch(() => false)));
+  return Promise.all(claims.map((claim) => isVouchedFor(claim).catch(() => false)));
+}
+
+/** As `signatureHolds` of each. */
+export async function allHold(claims: readonly Claim[]): Promise<boolean> {
+  const vouched = await askPlatform(claims);
   return claims.every((claim, index) => vouched[index] || signatureHolds(...claim));
 }
 
-export function signedBy<T>(key: Key, digestOf: (value: T) => Hash, { value, signature }: Signed<T>): boolean {
-  return signatureHolds(key, digestOf(value), signature);
+/** Makes `signatureHolds` quick for those of `claims` that hold, where it would else run in JavaScript. */
+export async function checkAhead(claims: readonly Claim[]): Promise<void> {
+  const vouched = await askPlatform(claims);
+  for (const [index, claim] of claims.entries()) if (vouched[index]) checked.set(claim.join(), true);
+  checked.trim(CHECKED_MAX);
+}
+
+export function signedBy<T>(key: Key, digestOf: (value: T) => Hash, signed: Signed<T>): boolean {
+  return signatureHolds(...claimBy(key, digestOf, signed));
 }

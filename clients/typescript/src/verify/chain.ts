@@ -1,6 +1,6 @@
 import { check, Lie, Outdated } from "../lie.js";
 import { hash } from "../rules/hashes.js";
-import { signatureHolds, signedBy } from "../rules/keys.js";
+import { type Claim, claimBy, signatureHolds } from "../rules/keys.js";
 import { checkUnderstood, laterProvision } from "../rules/later.js";
 import { fits, LIMITS } from "../rules/limits.js";
 import { isValidHint } from "../rules/link.js";
@@ -9,7 +9,7 @@ import { Evidence } from "../wire/evidence.js";
 import { isCritical } from "../wire/extensions.js";
 import type { Card, CarriedBranch, ChainPart, ChainRecord, Overruling } from "../wire/records.js";
 import { type Hash, type Key, RECORD_VERSION, type Signed } from "../wire/state.js";
-import { isWeak, overrulingOf, type Provisions, settlementOf, stepOf } from "./records.js";
+import { isWeak, overrulingOf, type Provisions, type Signatures, settlementOf, stepOf } from "./records.js";
 import { admitsSettlement, leaves, recordsOf, roomForBranches } from "./settlement.js";
 import { type Verified, verified } from "./verified.js";
 
@@ -43,9 +43,6 @@ export interface Rival {
   readonly evidence: Uint8Array | null;
 }
 
-/** The signatures of one record, to be checked once every link has been. */
-type Signatures = () => boolean;
-
 /** A group's authority chain. One exists only if all its records verified, and it never changes. */
 export class Chain {
   private constructor(
@@ -61,16 +58,28 @@ export class Chain {
 
   static verify(group: Hash, records: readonly ChainRecord[]): Chain {
     check(records.length <= LIMITS.records, "Chain.TooLong");
-    const [genesis, ...later] = records;
+    const signatures: Signatures[] = [];
+    return Chain.begin(group, records[0], signatures).extend(records.slice(1), signatures);
+  }
+
+  private static begin(group: Hash, genesis: ChainRecord | undefined, signatures: Signatures[]): Chain {
     check(genesis?.kind === "Genesis" && hash.record(genesis) === group, "Chain.Genesis");
     const { charter, key, signature } = genesis;
     const { version, owner, server } = charter.value;
     const provisions = { owner_key: owner, has_standing_order: version === STANDING_CHARTER_VERSION, standby: null };
     check(version === RECORD_VERSION || provisions.has_standing_order, "Chain.Version");
     const first = { number: 0, server, key, owner, record: group, loss: 0, copied: null };
-    return new Chain(group, [genesis], owner, provisions, [first], first, [group]).extend(later, [
-      () => signedBy(owner, hash.charter, charter) && signatureHolds(server, hash.founding([charter, key]), signature),
-    ]);
+    signatures.push(() => [claimBy(owner, hash.charter, charter), [server, hash.founding([charter, key]), signature]]);
+    return new Chain(group, [genesis], owner, provisions, [first], first, [group]);
+  }
+
+  /** The signatures that `merge` would check. It throws if the records do not link. */
+  static claimsIn(group: Hash, held: Chain | null, { skipped, records }: Omit<ChainPart, "card">): Claim[] {
+    check(skipped + records.length <= LIMITS.records, "Chain.TooLong");
+    const signatures: Signatures[] = [];
+    const start = held ?? Chain.begin(group, records[0], signatures);
+    records.slice(start.records.length - skipped).reduce((before, record) => before.link(record, signatures), start);
+    return signatures.flatMap((claims) => claims());
   }
 
   /** The longer of a reader's chain, if there is one, and what a server sent. */
@@ -198,7 +207,7 @@ export class Chain {
 
   /** The first `count` records, which need no second check of their signatures. */
   private upTo(count: number): Chain {
-    const genesis = Chain.verify(this.group, this.records.slice(0, 1));
+    const genesis = Chain.begin(this.group, this.records[0], []);
     return this.records.slice(1, count).reduce((before, record) => before.link(record, []), genesis);
   }
 
@@ -213,7 +222,7 @@ export class Chain {
       return before.link(record, signatures);
     }, this);
     check(
-      signatures.every((hold) => hold()),
+      signatures.every((claims) => claims().every((claim) => signatureHolds(...claim))),
       "Chain.Signature",
     );
     checkUnderstood(records.slice(0, end).flatMap(laterProvision));
@@ -221,10 +230,10 @@ export class Chain {
   }
 
   private link(record: ChainRecord, signatures: Signatures[]): Chain {
-    const { named, holds, begins, owner = this.owner, provisions } = stepOf(this, record);
+    const { named, signatures: claims, begins, owner = this.owner, provisions } = stepOf(this, record);
     check(named.group === this.group && named.previous === this.last, "Chain.Link");
     check(named.version === RECORD_VERSION, "Chain.Version");
-    signatures.push(holds);
+    signatures.push(claims);
     const digest = hash.record(record);
     const current = begins ? { ...begins, number: this.tenures.length, owner, record: digest } : this.current;
     const tenures = begins ? [...this.tenures, current] : this.tenures;
@@ -246,5 +255,9 @@ function leftBy(records: readonly ChainRecord[]): ChainRecord[] {
 export function verifyCard(card: Signed<Card>): Verified<Signed<Card>> | null {
   const { hint, name, web } = card.value;
   const within = isValidHint(hint) && fits(name, LIMITS.labelBytes) && fits(web ?? "", LIMITS.addressBytes);
-  return within && signedBy(hint.server, hash.card, card) ? verified(card) : null;
+  return within && signatureHolds(...claimOfCard(card)) ? verified(card) : null;
+}
+
+export function claimOfCard(card: Signed<Card>): Claim {
+  return claimBy(card.value.hint.server, hash.card, card);
 }

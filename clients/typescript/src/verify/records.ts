@@ -2,7 +2,7 @@
 
 import { check } from "../lie.js";
 import { hash } from "../rules/hashes.js";
-import { signatureHolds, signedBy } from "../rules/keys.js";
+import { type Claim, claimBy } from "../rules/keys.js";
 import type { ChainRecord, Entrustment, LossOrder, Overruling, Settlement } from "../wire/records.js";
 import { type Hash, type Key, RECORD_VERSION } from "../wire/state.js";
 import type { Chain, Tenure } from "./chain.js";
@@ -20,10 +20,12 @@ export interface Provisions {
   readonly standby: Key | null;
 }
 
+/** The signatures of one record, to be checked once every link has been. */
+export type Signatures = () => Claim[];
+
 interface Step {
   readonly named: { readonly version: number; readonly group: Hash; readonly previous: Hash };
-  /** Checks its signatures. */
-  readonly holds: () => boolean;
+  readonly signatures: Signatures;
   readonly begins?: Omit<Tenure, "number" | "owner" | "record">;
   readonly owner?: Key;
   readonly provisions: Provisions;
@@ -79,23 +81,25 @@ export function stepOf(chain: Chain, record: ChainRecord): Step {
   if (record.kind === "Amendment") return amended(chain, record);
   const [{ change, witness }, { provisions, current }] = [record, chain];
   const { owner } = change.value;
-  const holds = () =>
-    signedBy(provisions.owner_key, hash.ownerChange, change) &&
-    signatureHolds(current.key, hash.witness(change), witness);
-  return { named: change.value, holds, owner, provisions: { ...provisions, owner_key: owner } };
+  const signatures: Signatures = () => [
+    claimBy(provisions.owner_key, hash.ownerChange, change),
+    [current.key, hash.witness(change), witness],
+  ];
+  return { named: change.value, signatures, owner, provisions: { ...provisions, owner_key: owner } };
 }
 
 function handoff({ provisions, tenures, current }: Chain, { succession, release }: Of<"Handoff">): Step {
   const { order, key } = succession.value;
   const { server, tenure } = order.value;
   check(tenure === tenures.length, "Chain.Link");
-  const holds = () =>
-    signedBy(provisions.owner_key, hash.order, order) &&
-    signedBy(server, hash.succession, succession) &&
-    signatureHolds(current.key, hash.release(succession), release);
+  const signatures: Signatures = () => [
+    claimBy(provisions.owner_key, hash.order, order),
+    claimBy(server, hash.succession, succession),
+    [current.key, hash.release(succession), release],
+  ];
   const standby = provisions.standby === server ? null : provisions.standby;
   const begins = { server, key, loss: current.loss, copied: null };
-  return { named: order.value, holds, begins, provisions: { ...provisions, standby } };
+  return { named: order.value, signatures, begins, provisions: { ...provisions, standby } };
 }
 
 /** Whether `server` is the standby, or was that until a loss, and so may have what that has lost. */
@@ -109,8 +113,8 @@ function isUndismissedStandby({ records }: Chain, server: Key): boolean {
   return standby === server;
 }
 
-/** Whether `word` was given for `server`, as a check that may be put off. Null if there is none. */
-function entrusting(chain: Chain, server: Key, word: Entrustment): (() => boolean) | null {
+/** The claim that `word` was given for `server`. Null if there is none. */
+function entrusting(chain: Chain, server: Key, word: Entrustment): Claim | null {
   if (word.kind === "None") return null;
   const records = word.kind === "Last" ? chain.records : chain.records.slice(0, word.records);
   const begun = records.filter(({ kind }) => kind === "Genesis" || kind === "Handoff" || kind === "Loss").length;
@@ -120,13 +124,13 @@ function entrusting(chain: Chain, server: Key, word: Entrustment): (() => boolea
     "Chain.Link",
   );
   const handoff = { version: RECORD_VERSION, group: chain.group, previous: hash.record(last), tenure: begun, server };
-  return () => signatureHolds(giver.key, hash.entrustment(handoff), word.kind === "Last" ? word.value : word.signature);
+  return [giver.key, hash.entrustment(handoff), word.kind === "Last" ? word.value : word.signature];
 }
 
 function loss(chain: Chain, record: Of<"Loss">): Step {
   const { provisions, tenures, current } = chain;
   const { tenure, server, key, number, copied, order, entrustment } = record.value;
-  const isEntrusted = entrusting(chain, server, entrustment);
+  const entrusted = entrusting(chain, server, entrustment);
   const [{ owner, owner_key }, { overrules, settles }] = [giverOf(order?.value, chain), { ...order?.value }];
   const isNumbered = number > current.loss && number <= chain.records.length + LOSS_LEAD_MAX;
   check(tenure === tenures.length && isNumbered && !(overrules && settles), "Chain.Link");
@@ -135,21 +139,21 @@ function loss(chain: Chain, record: Of<"Loss">): Step {
     const due = isLasting ? lastingLossOrder(chain) : plainLossOrder(chain, server);
     const plain = hash.lossOrder({ ...order.value, overrules: null, settles: null });
     const hasCopy =
-      isEntrusted !== null || isUndismissedStandby(chain, server) || tenures.some((it) => it.server === server);
+      entrusted !== null || isUndismissedStandby(chain, server) || tenures.some((it) => it.server === server);
     check(hasCopy && due?.server === server && hash.lossOrder(due) === plain, "Chain.Link");
   } else {
     check(provisions.has_standing_order && !provisions.standby && current.server === server, "Chain.Link");
   }
-  const holds = () =>
-    signedBy(server, hash.loss, record) &&
-    (!order || signedBy(owner_key, hash.lossOrder, order)) &&
-    (isEntrusted?.() ?? true);
+  const signatures = () =>
+    [claimBy(server, hash.loss, record), order && claimBy(owner_key, hash.lossOrder, order), entrusted].filter(
+      (claim) => claim !== null,
+    );
   const begins = { server, key, loss: number, copied };
   const has_standing_order =
     provisions.has_standing_order && (overrules?.has_standing_order ?? settles?.keeps_standing_order ?? true);
   return {
     named: record.value,
-    holds,
+    signatures,
     begins,
     owner,
     provisions: { owner_key, has_standing_order, standby: null },
@@ -160,11 +164,12 @@ function amended({ provisions, current }: Chain, { amendment, consent, witness }
   const { change } = amendment.value;
   const consenter = change.kind === "Standby" ? change.value : null;
   check((consenter === null) === (consent === null), "Chain.Link");
-  const holds = () =>
-    signedBy(provisions.owner_key, hash.amendment, amendment) &&
-    signatureHolds(current.key, hash.amendmentWitness([amendment, consent]), witness) &&
-    (consenter === null || consent === null || signatureHolds(consenter, hash.consent(amendment), consent));
-  if (change.kind === "Later") return { named: amendment.value, holds, provisions };
+  const signatures: Signatures = () => [
+    claimBy(provisions.owner_key, hash.amendment, amendment),
+    [current.key, hash.amendmentWitness([amendment, consent]), witness],
+    ...(consenter === null || consent === null ? [] : [[consenter, hash.consent(amendment), consent] as const]),
+  ];
+  if (change.kind === "Later") return { named: amendment.value, signatures, provisions };
   const field = { StandingOrder: "has_standing_order", Standby: "standby", OwnerKey: "owner_key" }[change.kind];
-  return { named: amendment.value, holds, provisions: { ...provisions, [field]: change.value } };
+  return { named: amendment.value, signatures, provisions: { ...provisions, [field]: change.value } };
 }
