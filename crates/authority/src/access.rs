@@ -42,7 +42,7 @@ impl Cut {
         }
         // The user's own list comes first, so that the time taken says nothing of the stream.
         let is_group_wide = stream == self.group.id().group.stream();
-        if !is_group_wide && self.group.circles_of(&user).binary_search(&stream).is_err() {
+        if !is_group_wide && !self.group.circles.has(&user, &stream) {
             return None;
         }
         let (id, stream) = (stream, self.group.streams.get(&stream)?);
@@ -89,7 +89,7 @@ impl Cut {
     pub fn offers(&self, user: PublicKey, after: StreamId) -> Vec<Offer> {
         let offer = |circle| {
             let state = self.group.streams.get(&circle)?.state();
-            let &Invite { expires, origin, .. } =
+            let Invite { expires, origin, .. } =
                 self.group.standing_offer(circle, &user, self.time)?;
             Some(Offer { circle, name: state.settings.name.clone(), maker: origin?.maker, expires })
         };

@@ -113,7 +113,7 @@ impl LocalTenure {
             Ok(stream.state().roster.iter().any(|(user, it)| {
                 it.profile.home.is_none()
                     && Some(it.joined) < end
-                    && *user != group.tenure.chain.owner()
+                    && user != group.tenure.chain.owner()
             }))
         };
         Ok(self.shard().state.read_at_leisure(read).await?)

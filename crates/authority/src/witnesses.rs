@@ -22,7 +22,7 @@ pub fn witnesses_of(group: &Group, now: Time) -> impl Iterator<Item = &Hint> {
     let inviters = group.group_wide().into_iter().flat_map(move |stream| {
         let state = stream.state();
         state.invites.iter().take(INVITES_READ).filter_map(move |(key, _)| {
-            let origin = state.live_invite(key, now)?.origin.filter(|it| !it.is_offer)?;
+            let origin = state.live_invite(&key, now)?.origin.filter(|it| !it.is_offer)?;
             state.roster.get(&origin.maker)?.profile.home
         })
     });

@@ -1,5 +1,6 @@
 //! What the joins of `scenarios/ceiling.toml` and the messages of `firehose.toml` cost one replica's
-//! machine, with no signature, log or network. An argument replaces the number of members.
+//! machine, with no signature, log or network. An argument replaces the number of members. With
+//! `$STORE`, the group is checkpointed in that directory before the joins, for the bench `start`.
 //!
 //! The figures are this thread's processor time. On a busy computer, run the builds to be compared
 //! at once on one core, under `taskset -c`: they then meet the same noise.
@@ -17,8 +18,8 @@ use guildhall_machine::footprint::Footprint;
 use guildhall_machine::history::{Archive, PAGE_BYTES_MAX, Reach, Reader};
 use guildhall_machine::{Changes, Command, Known, Outcome, TenureId, View, Write, Written};
 use guildhall_protocol::{
-    Addressed, Annex, Content, Entry, InviteTerms, Policy, Profile, PublicKey, Signature, StreamId,
-    Tag, Time, Window, hash,
+    Addressed, Annex, Contact, Content, Entry, Hint, InviteTerms, Policy, Profile, PublicKey,
+    Signature, StreamId, Tag, Time, Window, hash,
 };
 use guildhall_store::PackStore;
 use rand::rngs::StdRng;
@@ -30,6 +31,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const MEMBERS: u32 = 60_000;
 const CIRCLES: usize = 250;
+const HOMES: u32 = 400;
 const JOINS: u32 = 24_000;
 const JOINS_PER_S: u32 = 10_000;
 const JOINS_PER_VIEW: u32 = 30;
@@ -70,13 +72,16 @@ impl Crowd {
         }
     }
 
-    fn command(&self, entries: impl IntoIterator<Item = (StreamId, Entry)>) -> Command {
+    fn writes(&self, entries: impl IntoIterator<Item = (StreamId, Entry)>) -> Vec<Write> {
         let write = |(stream, entry): (StreamId, Entry)| {
             let hashes = entry.hashes(self.id.group, stream);
             Write { addressed: Addressed { stream, entry }, hashes, cited: None }
         };
-        let writes = entries.into_iter().map(write).collect();
-        Command::Write { tenure: self.id, writes, salt: [0; 16] }
+        entries.into_iter().map(write).collect()
+    }
+
+    fn command(&self, entries: impl IntoIterator<Item = (StreamId, Entry)>) -> Command {
+        Command::Write { tenure: self.id, writes: self.writes(entries), salt: [0; 16] }
     }
 
     /// Creates the group-wide stream or else a circle, with an invite for everyone.
@@ -97,13 +102,18 @@ impl Crowd {
             let rank = (CIRCLES as f64 + 1.0).powf(self.random.random()) as usize;
             streams.extend(self.circles.get(rank - 1).filter(|it| !streams.contains(it)));
         }
-        let mut profile = Profile { name: format!("user {number}"), home: None };
+        let home = Hint { server: user(!(number % HOMES)), addresses: vec!["localhost:1".into()] };
+        let mut profile = Profile { name: format!("user {number}"), home: Some(home.server) };
         let entries = Vec::from_iter(streams.into_iter().map(|stream| {
             let profile = std::mem::take(&mut profile);
             let join = Content::Join { invite: user(0), proof: Signature::ZERO, profile };
             (stream, self.entry(user(number), join))
         }));
-        self.command(entries)
+        if number > HOMES {
+            return self.command(entries);
+        }
+        let (writes, contact) = (self.writes(entries), Contact::Hint(home));
+        Command::WriteWithContact { tenure: self.id, writes, contact, salt: [0; 16] }
     }
 
     /// Messages by any of the first `members`, each in one of their circles.
@@ -129,14 +139,20 @@ fn apply(view: &mut View, now: Time, command: Command) {
     assert!(matches!(&outcome, Outcome::Written(all) if all.iter().all(is_new)), "{outcome:?}");
 }
 
+/// By itself in a profile.
+#[inline(never)]
+fn apply_joins(view: &mut View, now: Time, commands: &[Bytes]) {
+    commands.iter().for_each(|bytes| apply(view, now, decode(bytes)));
+}
+
 /// Builds the first screen and the proof of membership of each of a joiner's streams.
 fn answer(view: &View, archive: &Archive, id: TenureId, user: PublicKey) {
     let group = &view.groups[&id];
     for name in group.circles_of(&user).iter().chain([&id.group.stream()]) {
         let (stream, roster) = (&group.streams[name], &group.streams[name].state().roster);
         let floor = roster.get(&user).expect("they have joined").floor;
-        let reader = Reader::new(stream, archive, Reach::Memory);
-        let page = reader.page(Window::newest(50), floor, PAGE_BYTES_MAX).expect("it is in memory");
+        let reader = Reader::new(stream, archive, Reach::Bulk);
+        let page = reader.page(Window::newest(50), floor, PAGE_BYTES_MAX).expect("it is there");
         black_box((page, roster.prove(&user)));
     }
 }
@@ -151,7 +167,9 @@ fn timed(sum: &mut Duration, work: impl FnOnce()) {
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let directory = tempfile::tempdir()?;
-    let store = PackStore::open(Arc::new(SystemDisk), directory.path(), directory.path())?;
+    let kept = std::env::var_os("STORE").map(std::path::PathBuf::from);
+    let path = kept.as_deref().unwrap_or(directory.path());
+    let store = PackStore::open(Arc::new(SystemDisk), path, path)?;
     let (archive, id) = (Archive::new(Arc::new(store)), TenureId::current(&chain()));
     let template = Entry::sign(&key(OWNER), id.group, StreamId::ZERO, [0; 16], 0, Content::Leave);
     let (random, mut view) = (StdRng::seed_from_u64(1), View::default());
@@ -160,14 +178,23 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     view.apply(crowd.now, found, &mut Changes::default());
     (0..=CIRCLES).for_each(|number| apply(&mut view, crowd.now, crowd.create(number > 0)));
     let members = std::env::args().find_map(|it| it.parse().ok()).unwrap_or(MEMBERS);
+    let mut saved = View::default();
     for number in 1..members {
         crowd.now += u32::from(number % 1000 == 0);
         apply(&mut view, crowd.now, crowd.join(number, 2));
-        if number % 10_000 == 0 {
-            let streams = view.groups[&id].streams.values().filter(|it| it.size() > 10_000);
-            view.forget(&Vec::from_iter(streams.map(|it| (id, it.clone()))));
+        if number % 50_000 == 25_000 || kept.is_some() && number + 1 == members {
+            let mut streams =
+                Vec::from_iter(view.groups[&id].streams.values().map(|it| (id, it.clone())));
+            streams.retain(|(_, it)| it.size() > 10_000);
+            if kept.is_some() {
+                streams =
+                    guildhall_machine::save(&archive, &view, &saved, Vec::new(), false)?.streams;
+            }
+            view.forget(&streams);
+            saved = if kept.is_some() { view.clone() } else { saved };
         }
     }
+    drop(saved);
     let status = std::fs::read_to_string("/proc/self/status")?;
     let resident = status.lines().find(|line| line.starts_with("VmRSS")).unwrap_or_default();
     println!("{members} members count for {} kB. {resident}", view.groups[&id].footprint() >> 10);
@@ -182,7 +209,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let commands = Vec::from_iter(joiners.clone().map(|it| crowd.join(it, 2).encode()));
         black_box(&mut other).iter_mut().step_by(64).for_each(|byte| *byte ^= 1);
         timed(&mut applying, || {
-            commands.iter().for_each(|bytes| apply(&mut view, crowd.now, decode(bytes)));
+            apply_joins(&mut view, crowd.now, &commands);
         });
         timed(&mut publishing, || {
             footprint = footprint.after(&published, &view);

@@ -19,6 +19,7 @@ mod orders;
 mod parts;
 mod plain;
 mod retries;
+mod roster;
 mod save;
 mod seconds;
 mod shared;
@@ -36,6 +37,7 @@ use guildhall_store::{Batch, Key, Space, StoreError};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
+use self::roster::Scattered;
 pub use self::save::{Saved, save};
 pub use self::seconds::second_key;
 use self::shared::Shared;
@@ -277,16 +279,16 @@ fn load_stream(
 ) -> Result<Stream, StoreError> {
     let (store, [_, space, names, _, listed]) =
         (&*archive.store, spaces_of_stream(tenure.space(id)));
-    let (header, changes): (StreamHeader, Vec<StreamRows>) = match format {
-        ..4 => table::load(store, space).map(|(saved, changes): (_, Vec<StreamChanges>)| {
-            let header = (saved, Leaves::default(), Makers::default());
-            (header, changes.into_iter().map(|it| (it, <_>::default(), <_>::default())).collect())
-        })?,
-        4 => table::load(store, space).map(|(header, changes): (_, Vec<(_, _)>)| {
-            (header, changes.into_iter().map(|it| (it.0, it.1, <_>::default())).collect())
-        })?,
-        _ => table::load(store, space)?,
+    let shares = parallel::shares(table::rows_in(&store.lengths(space, 1..u64::MAX)));
+    let take =
+        |mut rows: StreamRows| (Scattered::new(&shares, std::mem::take(&mut rows.0.0)), rows);
+    let (header, changes): (StreamHeader, Vec<_>) = match format {
+        ..4 => table::load_with(store, space, |it| take((it, <_>::default(), <_>::default())))
+            .map(|(saved, changes)| ((saved, Leaves::default(), Makers::default()), changes))?,
+        4 => table::load_with(store, space, |(it, indexes)| take((it, indexes, <_>::default())))?,
+        _ => table::load_with(store, space, take)?,
     };
+    let (members, changes): (_, Vec<_>) = changes.into_iter().collect();
     let (mut saved, leaves, makers) = header;
     saved.state.makers = makers;
     if let Some(retries) = &mut retries {
@@ -303,21 +305,11 @@ fn load_stream(
     ) = indexes.into_iter().collect();
     saved.warrants.grounds = fold(grounds).collect();
     (saved.warrants.entries, saved.unread) = (fold(warrants).collect(), fold(unread).collect());
-    let (roster, bans, invites, purged): (Vec<_>, Vec<_>, Vec<_>, Vec<_>) =
+    let (_, bans, invites, purged): (Vec<_>, Vec<_>, Vec<_>, Vec<_>) =
         changes.into_iter().collect();
-    let members = table::in_map_order(&roster);
-    let build = || {
-        let names = names::Pages::read(store, names, &members)?;
-        let named =
-            |&(user, member): &(&PublicKey, &Member)| Ok((*user, names.named(member.clone())?));
-        let parts = parallel::runs(&members, |run| {
-            run.iter().map(named).collect::<Result<_, StoreError>>()
-        });
-        parts.into_iter().try_for_each(|part| part.map(|part| saved.state.roster.merge(part)))
-    };
-    let index = || saved.state.names.index(members.iter().copied());
-    parallel::both(members.len(), index, build).1?;
-    drop(roster);
+    let names = names::Pages::new(store, names, saved.head.position + 1);
+    roster::build(&mut saved.state, (&shares, members), &names)?;
+    drop(names);
     saved.state.bans = fold(bans).collect();
     saved.state.invites = fold(invites).collect();
     saved.state.turns = fold(turns).collect();

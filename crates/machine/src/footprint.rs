@@ -7,7 +7,8 @@ use imbl::OrdMap;
 
 use crate::history::{BLOCK_SLOTS, Stream};
 use crate::row_bytes::{
-    INDEX_BYTES, ROW_BYTES, SMALL_ROW_BYTES, STREAM_BYTES, USER_BYTES, of_slots,
+    INDEX_BYTES, MAP_VERSIONS, NAME_BYTES, ROW_BYTES, SMALL_ROW_BYTES, STREAM_BYTES, USER_BYTES,
+    of_slots,
 };
 use crate::{Group, Known, Run, TenureId, View, diff};
 
@@ -63,10 +64,12 @@ impl Stream {
         let small_rows = keys.len() + self.owed.runs() + self.warrants.grounds.len();
         let (retries, deadlines) = self.retry_counts();
         let indexed = retries + self.covered().len() + self.pending_ranges();
-        let named = if self.tip().is_group_wide() { state.roster.len() } else { 0 };
         STREAM_BYTES
-            + (state.rows() + (deadlines + 2 * self.warrants.entries.len()) as u64) * ROW_BYTES
-            + (named + state.names.rows() as u64) * USER_BYTES
+            + state.map_bytes() * MAP_VERSIONS
+            + (state.other_rows() + (deadlines + 2 * self.warrants.entries.len()) as u64)
+                * ROW_BYTES
+            + state.names.rows() as u64 * USER_BYTES
+            + state.names.in_use() as u64 * NAME_BYTES
             + small_rows as u64 * SMALL_ROW_BYTES
             + (indexed as u64 + self.size() / BLOCK_SLOTS) * INDEX_BYTES
             + self.settings_bytes() as u64
@@ -87,7 +90,7 @@ impl Group {
                 .tenure
                 .incoming()
                 .map_or(0, |copy| REQUEST_BYTES + u64::from(copy.is_promised()) * REMAINDER_BYTES)
-            + self.circles.user_count() as u64 * USER_BYTES
+            + self.circles.map_bytes() * MAP_VERSIONS
             + of_refusals(self.tenure.refusals.rows().len())
             + self.tenure.backlog.footprint()
             + self.tenure.ancestry.roll.as_ref().map_or(0, |roll| roll.bytes() as u64)

@@ -343,8 +343,11 @@ impl Group {
     }
 
     pub(super) fn recount_outsiders(&mut self) {
-        let users = Vec::from_iter(self.circles.users());
-        self.outsiders = parallel::runs(&users, |run| self.count_outsiders(run)).iter().sum();
+        let count = |share| {
+            let users = Vec::from_iter(self.circles.users_in(share));
+            self.count_outsiders(&Vec::from_iter(&users))
+        };
+        self.outsiders = parallel::map_shares(self.circles.user_count(), count).iter().sum();
     }
 
     /// Drops what only a copy counts, and a load would not count again.
@@ -367,8 +370,12 @@ impl Group {
         self.streams.get(&self.id().group.stream())
     }
 
-    pub fn member(&self, user: &PublicKey) -> Option<&Member> {
+    pub fn member(&self, user: &PublicKey) -> Option<Member> {
         self.group_wide()?.state().roster.get(user)
+    }
+
+    pub fn has_member(&self, user: &PublicKey) -> bool {
+        self.group_wide().is_some_and(|it| it.state().roster.contains(user))
     }
 
     /// Whether this is an incoming copy that may still be dropped.
@@ -398,7 +405,7 @@ impl Group {
         ancestry
     }
 
-    pub fn circles_of(&self, user: &PublicKey) -> &[StreamId] {
+    pub fn circles_of(&self, user: &PublicKey) -> Vec<StreamId> {
         self.circles.of(user)
     }
 
@@ -435,7 +442,7 @@ impl Group {
 
     fn count_outsiders(&self, users: &[&PublicKey]) -> usize {
         let wide = self.group_wide().map(|it| it.state().roster.clone()).unwrap_or_default();
-        users.len() - MerkleMap::count_found(users.iter().map(|it| (&wide, *it)), |_, _| true)
+        users.len() - MerkleMap::count_found(users.iter().map(|it| (&wide, *it)), |_| true)
     }
 
     /// Follows what an import does to the roster of `stream`, which it does not read. Returns the most
@@ -446,14 +453,16 @@ impl Group {
         let (mut counts, mut most) = ([0, 0], 0);
         if stream == self.id().group.stream() {
             self.homes.follow(moves);
-            for it in comings_and_goings.filter(|it| !self.circles_of(&it.user).is_empty()) {
+            for it in comings_and_goings.filter(|it| self.circles.has_any(&it.user)) {
                 counts[usize::from(it.is_member[1])] += 1;
             }
         } else {
             // Those who have entered their first circle, and those who have left their last.
             let mut users = [Vec::new(), Vec::new()];
-            for &Move { ref user, is_member: [_, is_in], .. } in comings_and_goings {
-                let count = self.circles.place(stream, *user, is_in);
+            let places = Vec::from_iter(comings_and_goings.map(|it| (it.user, it.is_member[1])));
+            for ((user, is_in), count) in places.iter().zip(self.circles.place_all(stream, &places))
+            {
+                let is_in = *is_in;
                 users[usize::from(!is_in)].extend((count == usize::from(is_in)).then_some(user));
                 most = most.max(count);
             }

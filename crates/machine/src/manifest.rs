@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use guildhall_protocol::{
-    GroupId, Head, Makers, MerkleMap, Meters, Names, Owed, Time, Turns, Warrants,
+    GroupId, Head, Makers, MerkleMap, Meters, NameUser, Names, Owed, Time, Turns, Warrants,
 };
 use guildhall_store::{Space, StoreError};
 use imbl::OrdMap;
@@ -205,7 +205,10 @@ impl Folded {
         ) = self;
         let mut saved = SavedStream { purged, warrants, unread, ..saved };
         (saved.state.turns, saved.state.names) = (turns, names);
-        saved.state.names.index(saved.state.roster.iter());
+        let named = saved.state.roster.iter().filter_map(|(user, it)| NameUser::of(&user, &it));
+        let mut named = Vec::from_iter(named);
+        crate::parallel::sort(&mut named);
+        saved.state.names.index(&named);
         (saved.state.meters, saved.state.channels) = (meters, channels);
         saved.state.timeouts = timeouts;
         let mut retries = Retries::default();

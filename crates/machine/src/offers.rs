@@ -12,9 +12,9 @@ use crate::{Group, Write};
 
 impl Group {
     /// The offer of a place in `circle` that `user` can accept.
-    pub fn standing_offer(&self, circle: StreamId, user: &PublicKey, now: Time) -> Option<&Invite> {
+    pub fn standing_offer(&self, circle: StreamId, user: &PublicKey, now: Time) -> Option<Invite> {
         let offer = self.streams.get(&circle)?.state().live_invite(user, now)?;
-        (offer.is_offer() && offer.was_offered_since(self.member(user)?)).then_some(offer)
+        (offer.is_offer() && offer.was_offered_since(&self.member(user)?)).then_some(offer)
     }
 
     /// Whether `writes` must wait for the next second, since one would bring back a user who has

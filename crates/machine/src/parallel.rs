@@ -3,6 +3,7 @@
 
 use std::sync::LazyLock;
 
+use guildhall_protocol::Share;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
@@ -10,6 +11,8 @@ use crate::panics::{is_panic_contained, marked};
 
 /// Fewer rows are not worth a thread.
 const ROWS_MIN: usize = 1 << 12;
+/// So many fit a core's cache while they are unpacked.
+const SHARE_ROWS: usize = 1 << 13;
 /// A request's edits make about sixteen jobs.
 const THREADS_MAX: usize = 8;
 
@@ -48,16 +51,20 @@ pub fn map<T: Sync, U: Send>(rows: usize, items: &[T], work: impl Fn(&T) -> U + 
     }
 }
 
-/// What `work` makes of each of some runs of `rows`, in order.
-pub fn runs<T: Sync, U: Send>(rows: &[T], work: impl Fn(&[T]) -> U + Sync) -> Vec<U> {
-    map(rows.len(), &Vec::from_iter(rows.chunks(ROWS_MIN)), |run| work(run))
+/// Those in which so many `rows` are best gone through.
+pub fn shares(rows: usize) -> Vec<Share> {
+    Share::all(rows / SHARE_ROWS)
 }
 
-/// A stable sort, which works each key out once.
-pub fn sort_by_key<T: Send + Sync, K: Ord + Send>(rows: &mut [T], key: impl Fn(&T) -> K + Sync) {
+/// What `work` makes of each of the [`shares`] of a map with so many `rows`.
+pub fn map_shares<U: Send>(rows: u64, work: impl Fn(Share) -> U + Sync) -> Vec<U> {
+    map(rows as usize, &shares(rows as usize), |share| work(*share))
+}
+
+pub fn sort<T: Ord + Send>(rows: &mut [T]) {
     match rows.len() < ROWS_MIN {
-        true => rows.sort_by_cached_key(key),
-        false => POOL.install(|| rows.par_sort_by_cached_key(&key)),
+        true => rows.sort_unstable(),
+        false => POOL.install(|| rows.par_sort_unstable()),
     }
 }
 

@@ -204,7 +204,7 @@ impl View {
         // A copy that format 3 has left may be between two cuts, and lack a join or half of a removal.
         let may_be_torn = group.tenure.is_copy() && group.tenure.following.is_none();
         let users = may_be_torn.then(|| group.circles.users()).into_iter().flatten();
-        let outsiders = BTreeSet::from_iter(users.filter(|it| group.member(it).is_none()).copied());
+        let outsiders = BTreeSet::from_iter(users.filter(|it| group.member(it).is_none()));
         let latest = group.group_wide().map_or(self.time, |stream| stream.tip().time());
         let cut = self.last_cut(&group);
         let tenure = Arc::make_mut(&mut group.tenure);

@@ -6,10 +6,16 @@ use guildhall_protocol::{Slot, Slots, decode};
 pub const STREAM_BYTES: u64 = 7 << 10;
 /// A further version of a stream, which shares its rows with the others.
 pub const VERSION_BYTES: u64 = 4 << 10;
-/// A member, a ban, an invite, or a bucket of retries while they are few.
+/// A row of a map that is not packed, or a bucket of retries while they are few. Also the most that
+/// a member, a ban or an invite adds, but for a name.
 pub const ROW_BYTES: u64 = 352;
-/// A member's name. Also a user's place in the index of circles, or a name's in that of names.
+/// A row of the index of names. Two are what a long name adds to a member.
 pub const USER_BYTES: u64 = 112;
+/// A name's place in such a row.
+pub const NAME_BYTES: u64 = 8;
+/// A packed map counts for so many times its size. Any page that has changed is held in the last
+/// checkpoint's view too.
+pub const MAP_VERSIONS: u64 = 2;
 /// A refusal, a run of withheld slots that awaits its purge, or an application key.
 pub const SMALL_ROW_BYTES: u64 = 256;
 /// A retry, a purged range, or a block in the store's index.

@@ -38,8 +38,8 @@ impl Group {
         if stream == self.id().group.stream() {
             return count(own) < GROUP_ROWS_MAX;
         }
-        let moderated =
-            self.circles_of(&entry.author).iter().filter_map(state).filter(is_moderated);
+        let circles = self.circles_of(&entry.author);
+        let moderated = circles.iter().filter_map(state).filter(is_moderated);
         let closed = self.circles.closed_by(entry.author, now).filter_map(|id| state(&id));
         count(own) < CIRCLE_ROWS_FREE
             || moderated.chain(closed).map(count).sum::<u64>() < MEMBER_ROWS_MAX

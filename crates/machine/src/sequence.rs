@@ -12,12 +12,11 @@ mod late_leaves;
 mod seniors;
 mod timeouts;
 
-use std::hint::black_box;
 use std::sync::Arc;
 
 use guildhall_protocol::{
     Addressed, Class, Closing, Contact, Content, Entry, FORMAT_1, Facts, Hash, Header, Index,
-    Invite, MerkleMap, PublicKey, Record, Refusal, Role, Salt, StreamId, Time,
+    MerkleMap, PublicKey, Record, Refusal, Role, Salt, StreamId, Time,
 };
 
 use self::homes::NamedHomes;
@@ -49,7 +48,11 @@ fn warm(group: &Group, writes: &[Write]) {
         }
     }
     MerkleMap::warm_inserts(inserts.into_iter());
-    black_box(MerkleMap::count_found(searches.into_iter(), |_, _| true));
+    let entries = writes.iter().map(|write| &write.addressed);
+    let entering =
+        entries.filter(|it| it.stream != group.id().group.stream() && it.entry.admits().is_some());
+    group.circles.warm(entering.map(|it| &it.entry.author));
+    MerkleMap::warm_searches(searches.into_iter());
 }
 
 /// One command's work on one group.
@@ -312,7 +315,7 @@ impl Sequencer<'_> {
                 && match &entry.content {
                     Content::Join { invite, .. } => state.invites.get(invite).is_some(),
                     Content::Accept | Content::Decline => {
-                        state.live_invite(&entry.author, self.time).is_some_and(Invite::is_offer)
+                        state.live_invite(&entry.author, self.time).is_some_and(|it| it.is_offer())
                     }
                     _ => state.roster.get(&entry.author).is_some(),
                 }
@@ -375,11 +378,11 @@ impl Sequencer<'_> {
     /// hidden one.
     fn check_circle_entry(&self, stream: StreamId, entry: &Entry) -> Result<(), Refusal> {
         let inside = self.group.streams.get(&stream).is_some_and(|circle| {
-            circle.state().roster.get(&entry.author).is_some() && !self.group.is_dormant(circle)
+            circle.state().roster.contains(&entry.author) && !self.group.is_dormant(circle)
         });
         let joining =
             matches!(entry.content, Content::Join { .. } | Content::Accept | Content::Decline);
-        if !inside && self.group.member(&entry.author).is_none() {
+        if !inside && !self.group.has_member(&entry.author) {
             return Err(if joining { Refusal::InviteInvalid } else { Refusal::NoAccess });
         }
         if let Some(wide) = self.group.group_wide().map(|it| it.state()) {
@@ -519,7 +522,7 @@ impl Sequencer<'_> {
         let is_newcomer = entry.admits().is_some();
         // Only a standing offer counts, or what a hidden circle does about a user would reach their home.
         let time = self.time;
-        let offer = |group: &Group| group.standing_offer(id, &change?.user, time).cloned();
+        let offer = |group: &Group| group.standing_offer(id, &change?.user, time);
         let former_offer = offer(self.group);
         // The fold refuses to admit a member.
         let former_home = if is_newcomer { None } else { home_of_mover(self.group) };

@@ -47,7 +47,7 @@ impl Group {
     fn erase_circle(&mut self, id: StreamId) {
         Arc::make_mut(&mut self.tenure).backlog.remove(&id);
         if let Some(circle) = self.streams.remove(&id) {
-            let going = |(&user, _)| Move { user, is_member: [true, false], homes: [None; 2] };
+            let going = |(user, _)| Move { user, is_member: [true, false], homes: [None; 2] };
             self.index_imported(id, &Vec::from_iter(circle.state().roster.iter().map(going)));
             self.circles.remove(id, circle.state());
         }

@@ -45,8 +45,9 @@ fn later(maker: PublicKey, sent: &Addressed, key: &PublicKey) -> Hash {
 
 impl Group {
     /// The invite's row and its stream's state, in each of its maker's streams that has it.
-    pub(crate) fn find_first(&self, first: First) -> impl Iterator<Item = (&State, &Invite)> {
-        let circles = self.circles_of(&first.maker).iter().filter_map(|id| self.streams.get(id));
+    pub(crate) fn find_first(&self, first: First) -> impl Iterator<Item = (&State, Invite)> {
+        let circles =
+            self.circles_of(&first.maker).into_iter().filter_map(|id| self.streams.get(&id));
         self.group_wide().into_iter().chain(circles).filter_map(move |stream| {
             let invite = stream.state().invites.get_by_path(first.tag)?;
             let is_makers = invite.origin.is_some_and(|it| it.maker == first.maker);
@@ -55,10 +56,7 @@ impl Group {
     }
 
     /// The maker and the row of a join's invite.
-    fn invite_of<'a>(
-        &'a self,
-        sent: &'a Addressed,
-    ) -> Option<(PublicKey, &'a PublicKey, &'a Invite)> {
+    fn invite_of<'a>(&'a self, sent: &'a Addressed) -> Option<(PublicKey, &'a PublicKey, Invite)> {
         let Content::Join { invite: key, .. } = &sent.entry.content else { return None };
         let invite = self.streams.get(&sent.stream)?.state().invites.get(key)?;
         Some((invite.origin?.maker, key, invite))
@@ -66,13 +64,13 @@ impl Group {
 
     /// Whether this is a newcomer's join of a circle, by a link whose first invite is paused, revoked or dead.
     pub(crate) fn is_stopped(&self, sent: &Addressed, time: Time) -> bool {
-        let is_stopped = |(maker, key, &Invite { expires, .. })| {
+        let is_stopped = |(maker, key, Invite { expires, .. })| {
             let rows = self.tenure.refusals.rows();
             let (_, account) = rows.get(&(expires, later(maker, sent, key)))?;
             let first = First { maker, tag: *account.0.first_chunk()?, expires };
             let is_open = match self.find_first(first).next() {
                 Some((state, it)) => {
-                    !it.gate.is_paused && it.is_live(time, state.roster.get(&maker))
+                    !it.gate.is_paused && it.is_live(time, state.roster.get(&maker).as_ref())
                 }
                 None => rows.contains_key(&(expires, first.used_up())),
             };

@@ -184,7 +184,7 @@ impl Group {
                 let state = self.streams.get(stream)?.state();
                 state.roster.get(author).filter(|it| it.role > Role::Member)?;
                 let invites = state.invites.iter().filter(|(_, it)| !it.is_offer());
-                let links = invites.filter_map(|(key, _)| self.link_with(stream, key));
+                let links = invites.filter_map(|(key, _)| self.link_with(stream, &key));
                 let ends = links.filter_map(|link| {
                     let used = link.use_by(*user, self, rules)?;
                     self.tenure.refusals.find(used.deadline, used.entry).map(|_| link.end_of(used))

@@ -150,10 +150,8 @@ impl Channel {
 }
 
 impl MapValue for Channel {
-    fn stripped(&self) -> Option<Self> {
-        let (mut row, mut naming) = (self.clone(), self.naming?);
-        naming.cover.strip(&mut row.name);
-        Some(Self { naming: Some(naming), ..row })
+    fn strip(&mut self) {
+        self.naming.iter_mut().for_each(|it| it.cover.strip(&mut self.name));
     }
 }
 
@@ -187,7 +185,7 @@ impl From<Channels> for Stored {
 
 impl Channels {
     /// The row of `channel`.
-    pub fn get(&self, channel: StreamId) -> Option<&Channel> {
+    pub fn get(&self, channel: StreamId) -> Option<Channel> {
         self.rows.get(&channel.key())
     }
 
@@ -204,7 +202,7 @@ impl Channels {
     /// Takes the name in that slot from its row, whose hash stays the same.
     pub(crate) fn strip_at(&mut self, position: u64) {
         if let Some(id) = self.named.get(&position) {
-            self.rows.update(&id.key(), |row| *row = row.stripped().unwrap_or_else(|| row.clone()));
+            self.rows.update(&id.key(), Channel::strip);
         }
     }
 
@@ -226,7 +224,7 @@ impl Channels {
         let id = entry.channel(group)?;
         let (name, naming, extensions) = Default::default();
         let new = Channel { name, naming, created: position, is_archived: false, extensions };
-        let mut row = self.get(id).cloned().unwrap_or(new);
+        let mut row = self.get(id).unwrap_or(new);
         let former = match change {
             ChannelChange::Create { name, .. } | ChannelChange::Rename { name, .. } => {
                 row.name.clone_from(name);

@@ -71,7 +71,7 @@ impl State {
         self.note_names(entry, position);
         // A place is offered once: whoever has been in, or is banned, needs a new offer.
         if let Some(user) = entry.ends_offer()
-            && self.invites.get(&user).is_some_and(Invite::is_offer)
+            && self.invites.get(&user).is_some_and(|it| it.is_offer())
         {
             self.invites.remove(&user);
         }
@@ -83,7 +83,7 @@ impl State {
                 return Some((entry.author, member(Role::Owner, profile)));
             }
             Content::Join { invite, profile, .. } => {
-                match self.invites.get(invite).cloned() {
+                match self.invites.get(invite) {
                     Some(Invite { uses: Some(..=1), .. }) => self.invites.remove(invite),
                     Some(row @ Invite { uses: Some(uses), .. }) => {
                         self.invites.insert(*invite, Invite { uses: Some(uses - 1), ..row });
@@ -139,7 +139,7 @@ impl State {
                 }
                 let NewOwner { user, is_admitted } = (*owner)?;
                 let former = self.roster.iter().find(|(_, member)| member.role == Role::Owner);
-                let former = *former.map_or(&user, |(former, _)| former);
+                let former = former.map_or(user, |(former, _)| former);
                 self.roster.update(&former, |member| member.role = Role::Moderator);
                 self.roster.update(&user, |member| member.role = Role::Owner);
                 self.bans.remove(&user);

@@ -4,9 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::channel::Citation;
 use crate::{
-    Admission, Authorship, Class, Content, Counter, Entry, Hash, Invite, NewOwner, Numbering,
-    Positions, Profile, PublicKey, Refusal, Role, Rule, Setting, Settings, State, Tenure, Time,
-    Tip,
+    Admission, Authorship, Class, Content, Counter, Entry, Hash, NewOwner, Numbering, Positions,
+    Profile, PublicKey, Refusal, Role, Rule, Setting, Settings, State, Tenure, Time, Tip,
 };
 
 /// What stays known of a slot after a purge. See [`Content::cites`].
@@ -100,8 +99,16 @@ impl crate::MapValue for crate::Member {
         self.role as u64 * POSITIONS + (POSITIONS - 1).saturating_sub(self.joined)
     }
 
-    fn stripped(&self) -> Option<Self> {
-        self.without_name()
+    fn strip(&mut self) {
+        self.naming.iter_mut().for_each(|it| it.cover.strip(&mut self.profile.name));
+    }
+
+    fn pack(&self, bytes: &mut Vec<u8>) {
+        self.pack_into(bytes);
+    }
+
+    fn unpack(bytes: &[u8]) -> Self {
+        Self::unpack_from(bytes)
     }
 }
 
@@ -188,7 +195,7 @@ impl State {
             0 => row.has_first_key(),
             _ => self.keys(&author).admit(keys),
         };
-        require(self.roster.get(&author).is_some_and(is_current), Refusal::NoAccess)?;
+        require(self.roster.get(&author).as_ref().is_some_and(is_current), Refusal::NoAccess)?;
         require(self.settings.takes(version), Refusal::Misplaced)
     }
 
@@ -203,7 +210,7 @@ impl State {
     pub fn heir(&self) -> Option<PublicKey> {
         let first = self.roster.highest();
         let (first, _) = first.filter(|(_, member)| member.role != Role::Owner)?;
-        Some(self.settings.rules.heir.unwrap_or(*first))
+        Some(self.settings.rules.heir.unwrap_or(first))
     }
 
     /// The only member of a circle that has been closed in their name. They reach it only while
@@ -264,7 +271,7 @@ impl State {
             Content::Accept | Content::Decline => {
                 require(self.role(&entry.author).is_none(), Refusal::AlreadyMember)?;
                 let offer = self.live_invite(&entry.author, place.time);
-                require(offer.is_some_and(Invite::is_offer), Refusal::InviteInvalid)
+                require(offer.is_some_and(|it| it.is_offer()), Refusal::InviteInvalid)
             }
             Content::PassOwnership { user, record: None }
                 if entry.author == place.tenure.key && self.role(&entry.author).is_none() =>

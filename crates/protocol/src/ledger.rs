@@ -160,8 +160,8 @@ impl Ledger {
             std::sync::Arc::make_mut(&mut state.settings).strip_at(slot);
         }
         state.channels.strip_at(slot);
-        for user in state.names.users_in(slot..slot + 1) {
-            state.roster.update(user, |row| *row = row.stripped().unwrap_or_else(|| row.clone()));
+        if let Some((user, _)) = state.named_at(slot) {
+            state.roster.update(&user, MapValue::strip);
         }
     }
 

@@ -47,11 +47,13 @@ mod map;
 mod markers;
 mod message;
 mod meters;
+mod name_users;
 mod names;
 mod ordered;
 mod overload;
 mod overruling;
 mod owed;
+mod packing;
 mod parcel;
 mod past;
 mod phrase;
@@ -129,18 +131,22 @@ pub use makers::Makers;
 pub use mandate::{Mandate, Terms};
 #[cfg(feature = "planted")]
 pub use map::ROWS_WALKED;
-pub use map::{Both, JOB_ROWS, MapProof, MapProofError, MapValue, MerkleMap, Token, path_start};
+pub use map::{
+    Both, JOB_ROWS, MapProof, MapProofError, MapValue, MerkleMap, Share, Token, path_start,
+};
 pub use markers::{Markers, SealedMarkers};
 pub use message::{
     Additions, Mismatch, WIRE_VERSION, decode_message, decode_versioned, decode_weighed,
     decode_with_additions, encode_versioned,
 };
 pub use meters::{Counter, Meter, MeterRows, Meters};
+pub use name_users::NameUser;
 pub use names::Names;
 pub use ordered::SealedSignatures;
 pub use overload::Overload;
 pub use overruling::Overruling;
 pub use owed::Owed;
+pub use packing::{pack_number, unpack_number};
 pub use parcel::{Delivery, Parcel};
 pub use past::Past;
 pub use phrase::{Phrase, PhraseError};

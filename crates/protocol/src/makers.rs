@@ -41,16 +41,16 @@ impl Makers {
     /// The commit that made the invite under `key`, if one was noted, and whether its maker has had
     /// the right to invite ever since.
     pub fn origin(&self, key: &PublicKey) -> Option<(Origin, bool)> {
-        let origin = *self.origins.get(key)?;
-        Some((origin, self.firsts.get(&origin.maker).is_some_and(|&it| it <= origin.position)))
+        let origin = self.origins.get(key)?;
+        Some((origin, self.firsts.get(&origin.maker).is_some_and(|it| it <= origin.position)))
     }
 
     /// Those of `invites` that are live at `time` by the rules of format 2, each with its origin.
     pub(crate) fn upgraded(&self, invites: &MerkleMap<Invite>, time: Time) -> MerkleMap<Invite> {
-        let upgrade = |(key, invite): (&PublicKey, &Invite)| {
-            let (origin, is_backed) = self.origin(key)?;
-            let invite = Invite { origin: Some(origin), ..invite.clone() };
-            (is_backed && time <= invite.expires).then_some((*key, invite))
+        let upgrade = |(key, invite): (PublicKey, Invite)| {
+            let (origin, is_backed) = self.origin(&key)?;
+            let invite = Invite { origin: Some(origin), ..invite };
+            (is_backed && time <= invite.expires).then_some((key, invite))
         };
         invites.iter().filter_map(upgrade).collect()
     }

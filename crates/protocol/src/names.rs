@@ -7,14 +7,18 @@ use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
 use serde::{Deserialize, Serialize};
 
-use crate::{Class, Content, Entry, Member, Positions, PublicKey, ReplayError, Settings, State};
+use crate::name_users::NameUsers;
+use crate::{
+    Class, Content, Entry, Member, NameUser, Positions, PublicKey, ReplayError, Settings, Share,
+    State,
+};
 
 /// It follows from the stream's entries, and no root covers it. Cloning is cheap.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Names {
     /// Whose name each slot holds, of those in use. See [`Self::index`].
     #[serde(skip)]
-    users: OrdMap<u64, PublicKey>,
+    users: NameUsers,
     /// The slots that hold only former texts.
     pub former: OrdMap<u64, ()>,
     /// The purge that each replayed slot was said to be stripped by, and that slot, until the purge comes.
@@ -25,13 +29,9 @@ pub struct Names {
 }
 
 impl Names {
-    /// Completes one that was stored, from the rows of its roster.
-    pub fn index<'a>(&mut self, roster: impl Iterator<Item = (&'a PublicKey, &'a Member)>) {
-        let named = roster.filter_map(|(user, member)| Some((member.naming?.position, *user)));
-        // A tree grows several times faster in order.
-        let mut named = Vec::from_iter(named);
-        named.sort_unstable_by_key(|(position, _)| *position);
-        self.users = named.into_iter().collect();
+    /// Completes one that was stored, from the named rows of its roster, which are sorted.
+    pub fn index(&mut self, named: &[NameUser]) {
+        self.users = NameUsers::of(named);
     }
 
     /// Drops what was awaited before `position`. A refill may be sent a slot whose purge then comes
@@ -42,26 +42,26 @@ impl Names {
         }
     }
 
-    /// How many positions it holds.
+    /// How many rows it has, each for a position or for a run of names in use.
     pub fn rows(&self) -> usize {
-        self.users.len() + self.former.len() + self.awaited.len()
+        self.users.counts().1 + self.former.len() + self.awaited.len()
+    }
+
+    /// How many names are in use.
+    pub fn in_use(&self) -> usize {
+        self.users.counts().0
     }
 
     /// The slots whose text `old`, an earlier version, had in a row or as a former one, and this has not.
     pub fn dropped_since<'a>(&'a self, old: &'a Self) -> impl Iterator<Item = u64> {
-        let released = old.users.diff(&self.users).filter_map(removed);
+        let released = old.users.beyond(&self.users);
         let purged = released.filter(|slot| !self.former.contains_key(slot));
         purged.chain(old.former.diff(&self.former).filter_map(removed))
     }
 
     /// The slots whose name is in use, and was not in `old`.
     pub fn added_since<'a>(&'a self, old: &'a Self) -> impl Iterator<Item = u64> {
-        self.users.diff(&old.users).filter_map(removed)
-    }
-
-    /// Those whose present names were set at `positions`.
-    pub fn users_in(&self, positions: Positions) -> impl Iterator<Item = &PublicKey> {
-        self.users.range(positions).map(|(_, user)| user)
+        self.users.beyond(&old.users)
     }
 }
 
@@ -70,9 +70,27 @@ fn removed<V>(item: DiffItem<'_, '_, u64, V>) -> Option<u64> {
 }
 
 impl State {
+    /// The rows whose present names were set at `positions`, in that order.
+    pub fn named_in(&self, positions: Positions) -> Vec<(PublicKey, Member)> {
+        let mut rows = Vec::new();
+        for some in Vec::from_iter(self.names.users.range(positions)).chunks(crate::JOB_ROWS) {
+            self.roster.warm_shares(some.iter().map(|(_, share)| *share));
+            rows.extend(some.iter().filter_map(|(at, share)| self.named_among(*share, *at)));
+        }
+        rows
+    }
+
+    pub(crate) fn named_at(&self, position: u64) -> Option<(PublicKey, Member)> {
+        self.named_among(self.names.users.get(position)?, position)
+    }
+
+    fn named_among(&self, share: Share, position: u64) -> Option<(PublicKey, Member)> {
+        self.roster.find_in(share, |row| row.naming.is_some_and(|it| it.position == position))
+    }
+
     /// Whether a row or the settings show the text of the slot at `position`.
     pub fn uses_text_at(&self, position: u64) -> bool {
-        self.names.users.contains_key(&position)
+        self.names.users.get(position).is_some()
             || self.settings.is_named_at(position)
             || self.channels.is_named_at(position)
     }
@@ -99,18 +117,19 @@ impl State {
         let (content, author) = (&entry.content, entry.author);
         let renamed = (content.names_author() && content.changes_profile()).then_some(author);
         if let Some(old) = entry.removes().or(renamed).and_then(|it| self.roster.get(&it)?.naming) {
-            self.names.users.remove(&old.position);
+            self.names.users.set(old.position, None);
             self.release(old.position);
         }
         if content.names_author() && entry.author_naming(position).is_some() {
-            self.names.users.insert(position, author);
+            self.names.users.set(position, Some(&author));
         }
         // An expiry takes none, or a stream with a retention would rewrite its stored roster all day.
         if content.class() != Class::Purge || matches!(content, Content::Expire { .. }) {
             return;
         }
         for single in content.singles(&self.settings.jumps) {
-            if let Some(user) = self.names.users.remove(&single) {
+            if let Some((user, _)) = self.named_at(single) {
+                self.names.users.set(single, None);
                 self.roster.update(&user, |member| member.clear_name());
                 self.release(single);
             } else if self.channels.clear_name(single) {

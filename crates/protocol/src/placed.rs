@@ -91,6 +91,6 @@ impl Indexed for Invite {
 
 impl Indexed for MerkleMap<Member> {
     fn renumber(&mut self, numbering: &Numbering) {
-        *self = self.iter().map(|(user, row)| (*user, numbering.place(row.clone()).0)).collect();
+        *self = self.iter().map(|(user, row)| (user, numbering.place(row).0)).collect();
     }
 }

@@ -56,17 +56,22 @@ impl State {
         Self { settings, roster, bans, invites, ..Self::default() }
     }
 
-    /// How many rows all its maps have.
-    pub fn rows(&self) -> u64 {
-        let hashed = self.roster.len() + self.bans.len() + self.invites.len() + self.timeouts.len();
-        let channels = self.channels.rows.len() + self.channels.past.len() as u64;
-        hashed + channels + self.turns.len() + self.makers.rows() + self.meters.rows().len() as u64
+    /// The memory that its Merkle maps take.
+    pub fn map_bytes(&self) -> u64 {
+        let Self { roster, bans, invites, turns, timeouts, channels, .. } = self;
+        let others = bans.bytes() + invites.bytes() + timeouts.bytes() + channels.rows.bytes();
+        roster.bytes() + turns.bytes() + others
+    }
+
+    /// How many rows it has in other maps, besides its names.
+    pub fn other_rows(&self) -> u64 {
+        self.makers.rows() + (self.channels.past.len() + self.meters.rows().len()) as u64
     }
 
     /// The invite under `key`, if it admits anyone at `time`.
-    pub fn live_invite(&self, key: &PublicKey, time: Time) -> Option<&Invite> {
+    pub fn live_invite(&self, key: &PublicKey, time: Time) -> Option<Invite> {
         let maker = |invite: &Invite| self.roster.get(&invite.origin?.maker);
-        self.invites.get(key).filter(|invite| invite.is_live(time, maker(invite)))
+        self.invites.get(key).filter(|invite| invite.is_live(time, maker(invite).as_ref()))
     }
 
     /// The position of the commit that made the invite under `key`. An upgrade does not change it.

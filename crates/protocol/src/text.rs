@@ -171,13 +171,6 @@ impl Member {
     pub fn is_stripped(&self) -> bool {
         self.naming.is_some_and(|it| it.cover.is_stripped())
     }
-
-    pub(crate) fn without_name(&self) -> Option<Self> {
-        let mut naming = self.naming?;
-        let mut row = self.clone();
-        naming.cover.strip(&mut row.profile.name);
-        Some(Self { naming: Some(naming), ..row })
-    }
 }
 
 impl Settings {

@@ -26,7 +26,7 @@ pub(crate) fn allow(
 impl State {
     /// When the timeout of `user` ends or has ended, or else 0.
     pub(crate) fn timeout(&self, user: &PublicKey) -> Time {
-        self.timeouts.get(user).copied().unwrap_or(0)
+        self.timeouts.get(user).unwrap_or(0)
     }
 
     /// What this group-wide state's timeouts say to `content` from `author`, in any stream.
@@ -56,7 +56,7 @@ impl State {
     }
 
     fn first_ended(&self, time: Time) -> Option<PublicKey> {
-        self.timeouts.highest().filter(|(_, until)| **until <= time).map(|(user, _)| *user)
+        self.timeouts.highest().filter(|(_, until)| *until <= time).map(|(user, _)| user)
     }
 
     /// Takes a [`Content::Timeout`], which first drops every row that has ended. Its own stays even if

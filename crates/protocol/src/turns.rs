@@ -74,7 +74,7 @@ impl State {
     /// See the module.
     pub fn turn(&self, user: &PublicKey) -> u32 {
         let past = self.turns.get(user).map_or(0, |turns| turns.past);
-        past + u32::from(self.roster.get(user).is_some())
+        past + u32::from(self.roster.contains(user))
     }
 
     /// Counts `entry`, which is allowed, before it changes the roster.

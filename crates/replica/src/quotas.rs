@@ -145,8 +145,8 @@ fn demands<'a>(
 /// Those that `user` has made and still owns, and those that they have just closed, which still take
 /// their room. Anyone can be passed a circle, unasked.
 fn circles_held(user: PublicKey, (group, time): (&Group, Time)) -> u64 {
-    let row = |circle| group.streams.get(circle)?.state().roster.get(&user);
-    let rows = group.circles_of(&user).iter().filter_map(row);
+    let row = |circle| group.streams.get(&circle)?.state().roster.get(&user);
+    let rows = group.circles_of(&user).into_iter().filter_map(row);
     let owned = rows.filter(|row| row.role == Role::Owner && row.joined == 0);
     (owned.count() + group.circles.closed_by(user, time).count()) as u64
 }

@@ -316,8 +316,7 @@ pub async fn by_index(
         true => Default::default(),
         false => handle.read(head.stream, Window::NONE).await?.stream.numbering().clone(),
     };
-    let mut members =
-        BTreeMap::from_iter(roster.members.iter().map(|(user, row)| (*user, row.clone())));
+    let mut members = BTreeMap::from_iter(roster.members.iter());
     let places = members.values_mut().flat_map(|row| {
         let named = row.naming.iter_mut().map(|it| &mut it.position);
         [&mut row.joined, &mut row.floor].into_iter().chain(&mut row.demoted).chain(named)

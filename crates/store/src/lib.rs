@@ -59,13 +59,16 @@ impl Life {
     }
 }
 
+/// A value to write.
+pub type Put = (Key, Life, Bytes);
+
 /// Changes that become durable together or not at all. Removals apply before `puts`.
 #[derive(Debug, Default)]
 pub struct Batch {
     /// Spaces to remove, with all their values.
     pub removals: Vec<Space>,
     /// Values to write. The last one for a key wins.
-    pub puts: Vec<(Key, Life, Bytes)>,
+    pub puts: Vec<Put>,
 }
 
 /// Why the store failed.
@@ -133,7 +136,17 @@ pub trait Store: Send + Sync + 'static {
     fn size(&self) -> u64;
 
     /// Applies `batch` durably.
-    fn commit(&self, batch: Batch) -> Result<(), StoreError>;
+    fn commit(&self, batch: Batch) -> Result<(), StoreError> {
+        self.commit_with(batch, &mut std::iter::empty())
+    }
+
+    /// The same, with `more` puts, each of a key that no other has. They are written as they come, so
+    /// they need not fit in memory together.
+    fn commit_with(
+        &self,
+        batch: Batch,
+        more: &mut dyn Iterator<Item = Put>,
+    ) -> Result<(), StoreError>;
 
     /// Rewrites files until no value replaced or removed before this call is left in any of them.
     ///

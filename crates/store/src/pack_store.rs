@@ -19,7 +19,10 @@ use crate::index::{Index, IndexBuilder};
 use crate::ledger::Ledger;
 use crate::manifest::{Listing, Manifest};
 use crate::pack::{self, CHECKSUM_BYTES, Found, PackId, Place, Shape, Written};
-use crate::{Batch, Key, Life, Space, Store, StoreError, VALUE_BYTES_MAX, plan};
+use crate::{Batch, Key, Life, Put, Space, Store, StoreError, VALUE_BYTES_MAX, plan};
+
+/// Puts that come one by one are gathered until they fill so many packs.
+const GATHERED_PACKS: u64 = 6;
 
 /// Sizes that may differ from one open of a store to the next.
 #[derive(Clone, Copy, Debug)]
@@ -143,23 +146,47 @@ impl PackStore {
         PackId::new(self.next_number.fetch_add(1, Ordering::Relaxed), life)
     }
 
+    /// Writes packs that hold `puts`, and adds their ids to `begun`.
+    fn write_packs(&self, puts: Vec<Put>, begun: &mut Vec<PackId>) -> io::Result<Vec<Written>> {
+        if puts.iter().any(|(_, _, value)| value.len() > VALUE_BYTES_MAX) {
+            return Err(io::Error::new(ErrorKind::InvalidInput, "a value is larger than 1 GiB"));
+        }
+        let weight = |(_, value): &(Key, Bytes)| value.len() as u64 + u64::from(CHECKSUM_BYTES);
+        let mut written = Vec::new();
+        for (life, puts) in sort_puts(puts) {
+            for puts in plan::runs(&puts, self.pack_bytes, weight) {
+                let id = self.new_pack_id(life);
+                begun.push(id);
+                let lengths: Vec<_> =
+                    puts.iter().map(|(key, value)| (*key, value.len() as u32)).collect();
+                let values = puts.iter().map(|(_, value)| Some(value.clone()));
+                let file = self.files.create_pack(id)?;
+                let pack = pack::write(&*file, id, &lengths, values)?;
+                self.files.write_twin(&*file, id, pack.shape)?;
+                written.push(pack);
+            }
+        }
+        Ok(written)
+    }
+
     /// Writes a batch's packs, and then lists them.
     fn write_batch(
         &self,
-        removals: Vec<Space>,
-        packs: &[(PackId, &[(Key, Bytes)])],
+        Batch { removals, mut puts }: Batch,
+        more: &mut dyn Iterator<Item = Put>,
+        begun: &mut Vec<PackId>,
     ) -> io::Result<()> {
-        let mut written = Vec::new();
-        for &(id, puts) in packs {
-            let lengths: Vec<_> =
-                puts.iter().map(|(key, value)| (*key, value.len() as u32)).collect();
-            let values = puts.iter().map(|(_, value)| Some(value.clone()));
-            let file = self.files.create_pack(id)?;
-            let pack = pack::write(&*file, id, &lengths, values)?;
-            self.files.write_twin(&*file, id, pack.shape)?;
-            written.push(pack);
+        let (mut written, mut bytes) = (Vec::new(), 0);
+        for put in more {
+            bytes += put.2.len() as u64;
+            puts.push(put);
+            if bytes >= GATHERED_PACKS * u64::from(self.pack_bytes) {
+                written.extend(self.write_packs(std::mem::take(&mut puts), begun)?);
+                bytes = 0;
+            }
         }
-        let homes: BTreeSet<_> = packs.iter().map(|(id, _)| self.files.home(id.life())).collect();
+        written.extend(self.write_packs(puts, begun)?);
+        let homes: BTreeSet<_> = begun.iter().map(|id| self.files.home(id.life())).collect();
         homes.into_iter().try_for_each(|home| self.files.sync_directory(home))?;
 
         let removals = BTreeSet::from_iter(removals);
@@ -341,7 +368,7 @@ fn load_index(
 }
 
 /// The last put of each key, sorted by key and parted by life.
-fn sort_puts(puts: Vec<(Key, Life, Bytes)>) -> [(Life, Vec<(Key, Bytes)>); 4] {
+fn sort_puts(puts: Vec<Put>) -> [(Life, Vec<(Key, Bytes)>); 4] {
     let mut last = BTreeMap::new();
     for (key, life, value) in puts {
         last.insert(key, (life, value));
@@ -405,21 +432,14 @@ impl Store for PackStore {
         ledger.manifest().packs.values().map(|pack| u64::from(pack.shape.values_bytes)).sum()
     }
 
-    fn commit(&self, batch: Batch) -> Result<(), StoreError> {
-        if batch.puts.iter().any(|(_, _, value)| value.len() > VALUE_BYTES_MAX) {
-            return Err(
-                io::Error::new(ErrorKind::InvalidInput, "a value is larger than 1 GiB").into()
-            );
-        }
-        let puts = sort_puts(batch.puts);
-        let weight = |(_, value): &(Key, Bytes)| value.len() as u64 + u64::from(CHECKSUM_BYTES);
-        let mut packs = Vec::new();
-        for (life, puts) in &puts {
-            let runs = plan::runs(puts, self.pack_bytes, weight);
-            packs.extend(runs.into_iter().map(|run| (self.new_pack_id(*life), run)));
-        }
-        let result = self.write_batch(batch.removals, &packs);
-        self.clean_up(&packs.iter().map(|(id, _)| *id).collect::<Vec<_>>());
+    fn commit_with(
+        &self,
+        batch: Batch,
+        more: &mut dyn Iterator<Item = Put>,
+    ) -> Result<(), StoreError> {
+        let mut begun = Vec::new();
+        let result = self.write_batch(batch, more, &mut begun);
+        self.clean_up(&begun);
         Ok(result?)
     }
 

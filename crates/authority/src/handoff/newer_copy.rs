@@ -25,7 +25,7 @@ pub(super) fn streams_of<'a>(
     owner: &PublicKey,
 ) -> impl Iterator<Item = StreamId> + use<'a> {
     let public = copy.streams.iter().filter(|(_, it)| !it.tip().is_circle()).map(|(id, _)| id);
-    copy.circles_of(owner).iter().chain(public).copied()
+    copy.circles_of(owner).into_iter().chain(public.copied())
 }
 
 impl Authority {

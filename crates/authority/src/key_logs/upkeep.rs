@@ -80,7 +80,7 @@ impl Authority {
             for (user, row) in roster(group).into_iter().flat_map(|it| it.changes_from(old)) {
                 let Some(row) = row.filter(|it| it.keys.recovery.is_some()) else { continue };
                 homes.extend(row.profile.home);
-                due.extend(self.key_logs.outdates(user, row).then(|| (group.id(), *user)));
+                due.extend(self.key_logs.outdates(&user, &row).then(|| (group.id(), user)));
             }
             hints.extend(homes.into_iter().flat_map(|home| group.homes.hints_of(home)));
         }
@@ -102,7 +102,7 @@ impl Authority {
                 let outdates = |change: &KeyChange| {
                     let (user, row) = roster(group)?.row_by_path(change.user)?;
                     (row.profile.home == Some(home) && change.outdates(row.keys.number))
-                        .then(|| ((group.id(), *user), *change))
+                        .then(|| ((group.id(), user), *change))
                 };
                 outdated.extend(changes.iter().filter_map(outdates));
             }
@@ -131,7 +131,8 @@ impl Authority {
     async fn is_brought_up_to_date(self: &Arc<Self>, (id, user): (TenureId, PublicKey)) -> bool {
         let local = self.tenure(id);
         let Some(group) = local.glance().map(|cut| cut.group) else { return true };
-        let is_outdated = group.member(&user).is_some_and(|row| self.key_logs.outdates(&user, row));
+        let is_outdated =
+            group.member(&user).is_some_and(|row| self.key_logs.outdates(&user, &row));
         let Some(subject) = Subject::member(&group, user).filter(|_| is_outdated) else {
             return true;
         };

@@ -240,7 +240,7 @@ fn clear_purged_names(members: &mut MerkleMap<Member>, commits: &[Commit], setti
         BTreeSet::from_iter(entries.flat_map(|entry| entry.content.singles(&settings.jumps)));
     for (user, member) in members.clone().iter().take_while(|_| !purged.is_empty()) {
         if member.naming.is_some_and(|it| purged.contains(&it.position)) {
-            members.update(user, Member::clear_name);
+            members.update(&user, Member::clear_name);
         }
     }
 }

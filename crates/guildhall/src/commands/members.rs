@@ -180,13 +180,13 @@ async fn roster(account: &mut Account, place: &Place) -> Outcome {
     let mut names = Names::new(&visit.group);
     let has_names = names.are_kept_in(visit.stream);
     if !has_names {
-        names.look_up(roster.members.iter().map(|(user, _)| *user)).await?;
+        names.look_up(roster.members.iter().map(|(user, _)| user)).await?;
     }
     let mut members: Vec<_> = roster.members.iter().collect();
     members.sort_by_cached_key(|(_, member)| member.joined);
     let position = |index| visit.state().numbering().position(index);
     for some in members.chunks(ROWS_PER_WRITE) {
-        account.output.emit_each(some.iter().map(|&(user, member)| Row {
+        account.output.emit_each(some.iter().map(|(user, member)| Row {
             user,
             name: if has_names { Some(&member.profile.name) } else { names.get(user) },
             role: role_name(member.role),

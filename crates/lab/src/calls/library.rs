@@ -46,7 +46,7 @@ pub async fn reads(stage: &Stage) -> anyhow::Result<()> {
     let stream = stage.stream();
     repeat("library roster", async || {
         let (roster, time) = timed(stage.owner().roster(stream)).await?;
-        stage.check_roster(roster.members.iter().map(|(user, _)| *user).collect()).map(|()| time)
+        stage.check_roster(roster.members.iter().map(|(user, _)| user).collect()).map(|()| time)
     })
     .await?;
     repeat("library history", async || {

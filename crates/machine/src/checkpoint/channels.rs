@@ -29,7 +29,7 @@ pub fn save(output: (&dyn Store, &mut Batch), space: Space, old: Option<&State>,
         let changes = |old: Option<&State>| {
             let old = old.unwrap_or(&empty);
             let past = rows(&old.channels.past, &new.channels.past);
-            encode(&(past, new.timeouts.changes_from(&old.timeouts)))
+            encode(&(past, Vec::from_iter(new.timeouts.changes_from(&old.timeouts))))
         };
         table::save(output, space, &new.channels.rows, old, changes);
     }

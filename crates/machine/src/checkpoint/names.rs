@@ -3,86 +3,95 @@
 //! A table holds each row that it has stored until its next base, and a purged name must go at once.
 //! Here that takes one page. A name that has only been replaced may stay, as it does in the history.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::sync::OnceLock;
 
-use guildhall_protocol::{Cover, MapValue, Member, Names, PublicKey, State, decode, encode};
-use guildhall_store::{Batch, Key, Life, Space, Store, StoreError};
-use serde::{Serialize, Serializer};
+use guildhall_protocol::{Cover, Member, Names, State, decode, encode, encode_into};
+use guildhall_store::{Key, Life, Put, Space, Store, StoreError};
 
 use super::{damaged, seconds};
-use crate::parallel;
 
 const PAGE_POSITIONS: u64 = 1024;
 
-/// A row as its table holds it.
-pub struct Nameless<'a>(pub &'a Member);
-
-impl Serialize for Nameless<'_> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.0.stripped().as_ref().unwrap_or(self.0).serialize(serializer)
-    }
-}
-
-/// Adds to `batch` the pages that have gained a name or must lose one since `old`, which is stored.
-pub fn save(batch: &mut Batch, space: Space, old: Option<&Names>, new: &State) {
-    batch.removals.extend(old.is_none().then_some(space));
-    let none = Names::default();
+/// The pages that have gained a name or must lose one since `old`, which is stored.
+pub fn pages<'a>(
+    space: Space,
+    old: Option<&Names>,
+    new: &'a State,
+) -> impl Iterator<Item = Put> + use<'a> {
+    let (none, mut indexes) = (Names::default(), BTreeSet::new());
     let old = old.unwrap_or(&none);
     let changed = new.names.added_since(old).chain(new.names.dropped_since(old));
     let awaited = new.names.awaited.keys().filter(|it| !old.awaited.contains_key(*it));
-    let changed = changed.chain(awaited.map(|(_, slot)| *slot));
-    for index in BTreeSet::from_iter(changed.map(|position| position / PAGE_POSITIONS)) {
-        let users = new.names.users_in(index * PAGE_POSITIONS..(index + 1) * PAGE_POSITIONS);
-        let page = Vec::from_iter(users.filter_map(|user| {
-            let Member { naming, profile, .. } = new.roster.get(user)?;
+    indexes.extend(changed.chain(awaited.map(|(_, slot)| *slot)).map(|it| it / PAGE_POSITIONS));
+    indexes.into_iter().map(move |index| {
+        let rows = new.named_in(index * PAGE_POSITIONS..(index + 1) * PAGE_POSITIONS);
+        let page = Vec::from_iter(rows.iter().filter_map(|(_, Member { naming, profile, .. })| {
             Some((naming.as_ref()?.position, (naming.as_ref()?.cover, &profile.name)))
         }));
-        batch.puts.push((Key { space, index }, Life::Changing, encode(&page).into()));
-    }
+        (Key { space, index }, Life::Changing, encode(&page).into_boxed_slice().into())
+    })
 }
 
-/// Gives stored rows their names back.
-pub struct Pages(BTreeMap<u64, Page>);
+/// Gives stored rows their names back. It reads only the pages that they need.
+pub struct Pages<'a> {
+    store: &'a dyn Store,
+    space: Space,
+    pages: Vec<OnceLock<Page>>,
+}
 
+/// Rows come in no order of their names'.
 struct Page {
-    /// Which of `names` each of its positions has. Rows come in no order of theirs.
-    places: Vec<u16>,
-    names: Vec<(u64, Cover, String)>,
+    /// Where the name of each position begins in `names`, and then where the last ends.
+    starts: Box<[u32]>,
+    names: Box<[u8]>,
 }
 
-fn offset(position: u64) -> usize {
-    (position % PAGE_POSITIONS) as usize
-}
-
-impl Pages {
-    /// Those that `members` need.
-    pub fn read(
-        store: &dyn Store,
-        space: Space,
-        members: &[(&PublicKey, &Member)],
-    ) -> Result<Self, StoreError> {
-        let page_of = |(_, member): &(_, &Member)| Some(member.naming?.position / PAGE_POSITIONS);
-        let mut indexes = BTreeSet::new();
-        parallel::runs(members, |run| BTreeSet::from_iter(run.iter().filter_map(page_of)))
-            .into_iter()
-            .for_each(|some| indexes.extend(some));
-        let read = |&index: &u64| {
-            let page = seconds::get(store, Key { space, index })?.unwrap_or_default();
-            let names: Vec<(u64, _, _)> = decode(&page).map_err(damaged)?;
-            let mut places = vec![u16::MAX; PAGE_POSITIONS as usize];
-            names.iter().zip(0..u16::MAX).for_each(|(name, place)| places[offset(name.0)] = place);
-            Ok((index, Page { places, names }))
-        };
-        let pages = parallel::map(members.len(), &Vec::from_iter(indexes), read);
-        pages.into_iter().collect::<Result<_, _>>().map(Self)
+impl<'a> Pages<'a> {
+    /// For a stream with so many `slots`.
+    pub fn new(store: &'a dyn Store, space: Space, slots: u64) -> Self {
+        let pages = (0..slots.div_ceil(PAGE_POSITIONS)).map(|_| OnceLock::new()).collect();
+        Self { store, space, pages }
     }
 
-    pub fn named(&self, mut member: Member) -> Result<Member, StoreError> {
-        let Some(naming) = &mut member.naming else { return Ok(member) };
-        let page = &self.0[&(naming.position / PAGE_POSITIONS)];
-        let found = page.names.get(usize::from(page.places[offset(naming.position)]));
-        (_, naming.cover, member.profile.name) =
-            found.ok_or_else(|| damaged("a name is missing"))?.clone();
-        Ok(member)
+    fn read(&self, index: u64) -> Result<Page, StoreError> {
+        let stored =
+            seconds::get(self.store, Key { space: self.space, index })?.unwrap_or_default();
+        let (mut starts, mut names) = (Vec::new(), Vec::with_capacity(stored.len()));
+        for (position, name) in decode::<Vec<(u64, (Cover, &str))>>(&stored).map_err(damaged)? {
+            starts.resize((position % PAGE_POSITIONS) as usize + 1, names.len() as u32);
+            encode_into(&mut names, &name);
+        }
+        starts.push(names.len() as u32);
+        Ok(Page { starts: starts.into(), names: names.as_slice().into() })
+    }
+
+    fn find(&self, position: u64) -> Result<&[u8], StoreError> {
+        let (index, offset) = (position / PAGE_POSITIONS, (position % PAGE_POSITIONS) as usize);
+        let place = self.pages.get(index as usize).ok_or_else(|| damaged("a name is missing"))?;
+        let page = match place.get() {
+            Some(page) => page,
+            None => self.read(index).map(|page| place.get_or_init(|| page))?,
+        };
+        match page.starts.get(offset..offset + 2) {
+            Some(&[start, end]) if start < end => Ok(&page.names[start as usize..end as usize]),
+            _ => Err(damaged("a name is missing")),
+        }
+    }
+
+    /// Each step is taken for all `members` in turn, so that their waits for memory overlap.
+    pub fn name<'b>(
+        &self,
+        members: impl Iterator<Item = &'b mut Member>,
+    ) -> Result<(), StoreError> {
+        let named = members.filter_map(|it| Some((it.naming.as_mut()?, &mut it.profile.name)));
+        let named = Vec::from_iter(named);
+        let found: Result<Vec<_>, _> = named.iter().map(|it| self.find(it.0.position)).collect();
+        let found = found?;
+        std::hint::black_box(found.iter().fold(0, |sum, it| sum ^ it[0] ^ it[it.len() - 1]));
+        for ((naming, name), found) in named.into_iter().zip(found) {
+            (naming.cover, *name) = decode(found).map_err(damaged)?;
+        }
+        Ok(())
     }
 }

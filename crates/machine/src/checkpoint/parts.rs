@@ -1,6 +1,6 @@
 //! Lists of rows, cut into values of a bounded size. Each value decodes alone, as the same lists.
 
-use guildhall_protocol::encode_into;
+use guildhall_protocol::{encode_into, pack_number};
 use serde::Serialize;
 
 /// A part ends with the row that brings it to this size, so only the last one is smaller.
@@ -16,41 +16,37 @@ impl From<Vec<u8>> for Parts {
     }
 }
 
-/// A list of any kind of row.
-pub trait List {
-    /// Encodes as a list the rows from `first` on, until `part` is full. Returns the next row, if it is.
-    fn fill(&self, first: usize, part: &mut Vec<u8>) -> Option<usize>;
+/// A list of any kind of row. Each call appends the next one, if there is one.
+pub type List<'a> = Box<dyn FnMut(&mut Vec<u8>) -> bool + 'a>;
+
+pub fn list<'a>(rows: impl IntoIterator<Item: Serialize, IntoIter: 'a>) -> List<'a> {
+    let mut rows = rows.into_iter().fuse();
+    Box::new(move |part| rows.next().map(|row| encode_into(part, &row)).is_some())
 }
 
-impl<T: Serialize> List for Vec<T> {
-    fn fill(&self, first: usize, part: &mut Vec<u8>) -> Option<usize> {
-        let (start, mut next) = (part.len(), first);
-        while next < self.len() && part.len() < PART_BYTES {
-            encode_into(part, &self[next]);
-            next += 1;
+/// Makes each part when it is asked for.
+pub fn cut<const LISTS: usize>(mut lists: [List<'_>; LISTS]) -> impl Iterator<Item = Vec<u8>> {
+    let mut is_full = true;
+    std::iter::from_fn(move || {
+        let mut part = is_full.then(Vec::new)?;
+        is_full = false;
+        for next in &mut lists {
+            let (start, mut count) = (part.len(), 0);
+            while !is_full && next(&mut part) {
+                (count, is_full) = (count + 1, part.len() >= PART_BYTES);
+            }
+            let mut length = Vec::new();
+            pack_number(&mut length, count);
+            part.splice(start..start, length);
         }
-        // A list of units is only its length.
-        let mut length = Vec::new();
-        encode_into(&mut length, &vec![(); next - first]);
-        part.splice(start..start, length);
-        (part.len() >= PART_BYTES).then_some(next)
-    }
+        is_full = part.len() >= PART_BYTES;
+        Some(part)
+    })
 }
 
 impl Parts {
-    pub fn of(lists: &[&dyn List]) -> Self {
-        // A list with no rows encodes as a zero.
-        let (mut parts, mut part) = (Vec::new(), Vec::new());
-        for (place, list) in lists.iter().enumerate() {
-            let mut first = 0;
-            while let Some(next) = list.fill(first, &mut part) {
-                part.resize(part.len() + lists.len() - place - 1, 0);
-                parts.push(std::mem::replace(&mut part, vec![0; place]));
-                first = next;
-            }
-        }
-        parts.push(part);
-        Self(parts)
+    pub fn of<const LISTS: usize>(lists: [List<'_>; LISTS]) -> Self {
+        Self(cut(lists).collect())
     }
 
     pub fn has_rows(&self) -> bool {
@@ -73,14 +69,14 @@ mod tests {
     #[test]
     fn small_lists_are_one_value_that_encodes_as_their_tuple() {
         let all @ (first, second, third) = &lists(2);
-        assert_eq!(Parts::of(&[first, second, third]).0, [encode(all)]);
+        assert_eq!(Parts::of([list(first), list(second), list(third)]).0, [encode(all)]);
     }
 
     #[test]
     fn large_lists_are_cut_between_rows_and_only_the_last_part_is_short() {
         for rows in [41, 42, 43, 100] {
             let all @ (first, second, third) = &lists(rows);
-            let Parts(parts) = Parts::of(&[first, second, third]);
+            let Parts(parts) = Parts::of([list(first), list(second), list(third)]);
             let (last, full) = parts.split_last().unwrap();
             assert_eq!(full.len(), rows as usize / 42);
             assert!(full.iter().all(|it| (PART_BYTES..PART_BYTES + 100_100).contains(&it.len())));

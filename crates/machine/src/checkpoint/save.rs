@@ -2,14 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::mem::take;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
-use guildhall_protocol::{State, Time};
-use guildhall_store::{Batch, Space, Store, StoreError};
+use guildhall_protocol::{GroupId, MapValue, Member, State, StreamId, Time};
+use guildhall_store::{Batch, Put, Space, Store, StoreError};
 use imbl::OrdMap;
 
-use super::names::{self, Nameless};
-use super::parts::Parts;
+use super::names;
+use super::parts::{List, Parts, cut, list};
 use super::table::{self, rows};
 use super::{
     ROOT, Root, channels, deposits, leases, losses, orders, plain, retries, seconds,
@@ -18,10 +18,14 @@ use super::{
 use crate::history::{Archive, BlockWriter, Purges, Stream};
 use crate::{FORMAT, Group, Refusals, TenureId, TenureState, View, diff};
 
+/// A roster with more rows is stored piece by piece, as it is encoded.
+const HELD_ROWS_MAX: u64 = 1 << 12;
+
 /// What a checkpoint did.
 #[derive(Default)]
 pub struct Saved {
-    /// The size of all that it wrote but blocks.
+    /// The size of all that it wrote but blocks, and large rosters' bases and names. Those are written
+    /// only after changes of about their own size.
     pub state_bytes: usize,
     /// The streams that it wrote.
     pub streams: Vec<(TenureId, Arc<Stream>)>,
@@ -36,6 +40,8 @@ struct Saver<'a> {
     tables: Batch,
     /// Likewise. The history gives them too, so they are stored once.
     retries: Batch,
+    /// More for `tables`, which is made while it is written.
+    later: Vec<Box<dyn Iterator<Item = Put> + 'a>>,
     saved: Saved,
 }
 
@@ -49,7 +55,8 @@ pub fn save(
     rewrite: bool,
 ) -> Result<Saved, StoreError> {
     let (blocks, tables, saved) = (archive.writer(), Batch::default(), Saved::default());
-    let mut saver = Saver { archive, blocks, tables, retries: Batch::default(), saved };
+    let (retries, later) = (Batch::default(), Vec::new());
+    let mut saver = Saver { archive, blocks, tables, retries, later, saved };
     for (_, old, new) in diff(&last.groups, &view.groups) {
         if let Some(old) = old {
             let is_heir = |it: &&Arc<Group>| it.tenure.stored_as == old.tenure.stored_as;
@@ -67,8 +74,8 @@ pub fn save(
         saver.saved.to_erase.insert(losses::SPACE);
     }
     let (last, empty) = (Some(last).filter(|_| !rewrite), OrdMap::new());
-    for (_, old, new) in diff(last.map_or(&empty, |last| &last.groups), &view.groups) {
-        if let Some(new) = new {
+    for (id, old, _) in diff(last.map_or(&empty, |last| &last.groups), &view.groups) {
+        if let Some(new) = view.groups.get(id) {
             saver.group(old.filter(|old| is_same_copy(old, new)), new, view.time)?;
         }
     }
@@ -95,7 +102,7 @@ pub fn save(
     plain::save(saver.output(), plain::WAYPOINTS, waypoints, &view.waypoints.rows);
     orders::save(saver.output(), last.map(|last| &last.orders), &view.orders);
 
-    let Saver { mut blocks, mut tables, retries, mut saved, .. } = saver;
+    let Saver { mut blocks, mut tables, retries, later, mut saved, .. } = saver;
     // The history gives the retries back, if their first value is there to show that any are lost.
     let (expiries, rows): (Vec<_>, Vec<_>) =
         retries.puts.into_iter().partition(|it| it.0.index == 0);
@@ -107,7 +114,7 @@ pub fn save(
     saved.state_bytes = tables.puts.iter().map(|(_, _, value)| value.len()).sum();
     blocks.batch.removals = tables.removals;
     blocks.batch.puts.extend(tables.puts);
-    blocks.commit()?;
+    blocks.commit_with(later.into_iter().flatten().flat_map(seconds::twice))?;
     Ok(saved)
 }
 
@@ -117,7 +124,15 @@ fn is_same_copy(old: &Group, new: &Group) -> bool {
     (old.tenure.arrival, old.tenure.stored_as) == (new.tenure.arrival, new.tenure.stored_as)
 }
 
-impl Saver<'_> {
+impl<'a> Saver<'a> {
+    /// Adds `puts`, which hold what `stream` has of its roster.
+    fn put_rows(&mut self, stream: &Stream, puts: impl Iterator<Item = Put> + 'a) {
+        match stream.state().roster.len() > HELD_ROWS_MAX {
+            true => self.later.push(Box::new(puts)),
+            false => self.tables.puts.extend(puts),
+        }
+    }
+
     fn output(&mut self) -> (&dyn Store, &mut Batch) {
         (&*self.archive.store, &mut self.tables)
     }
@@ -139,16 +154,16 @@ impl Saver<'_> {
     fn group(
         &mut self,
         old: Option<&Arc<Group>>,
-        new: &Group,
+        new: &'a Group,
         now: Time,
     ) -> Result<(), StoreError> {
         let empty = OrdMap::new();
         let mut is_changed = old.is_none_or(|old| {
             !Arc::ptr_eq(&old.tenure, &new.tenure) || !old.homes.rows.ptr_eq(&new.homes.rows)
         });
-        for (_, old, stream) in diff(old.map_or(&empty, |old| &old.streams), &new.streams) {
+        for (id, old, stream) in diff(old.map_or(&empty, |old| &old.streams), &new.streams) {
             is_changed |= old.is_none() || stream.is_none();
-            if let Some(stream) = stream {
+            if let Some(stream) = stream.and(new.streams.get(id)) {
                 self.blocks.has_copy |= new.is_unfinished_copy() && stream.has_unsaved();
                 self.stream(new.id(), old, stream)?;
             }
@@ -171,7 +186,7 @@ impl Saver<'_> {
         &mut self,
         tenure: TenureId,
         old: Option<&Arc<Stream>>,
-        new: &Arc<Stream>,
+        new: &'a Arc<Stream>,
     ) -> Result<(), StoreError> {
         let is_same = |old: &Arc<Stream>| {
             old.head() == new.head() && old.state().meters.rows() == new.state().meters.rows()
@@ -190,51 +205,60 @@ impl Saver<'_> {
             // Earlier headers hold the text that was then in the open block.
             self.saved.to_erase.extend(spaces);
         }
-        names::save(&mut self.tables, names, old_names, new.state());
+        self.tables.removals.extend(old.is_none().then_some(names));
+        self.put_rows(new, names::pages(names, old_names, new.state()));
         channels::save(self.output(), listed, old.map(|it| it.state()), new.state());
         let mut header = new.save();
         let State { roster, bans, invites, .. } = &mut header.state;
         drop((take(roster), take(bans), take(invites)));
         let header = (header, &new.retries.leaves, &new.state().makers);
-        table::save(self.output(), space, &header, old, |old| stream_changes(old, new));
+        let delta = old.map(|_| || Parts::of(stream_lists(old, new)));
+        if !table::save_delta(self.output(), space, &header, delta) {
+            self.put_rows(new, table::puts(space, 1, cut(stream_lists(None, new))));
+        }
         Ok(())
     }
 }
 
-/// Encodes a `StreamRows`.
-fn stream_changes(old: Option<&Arc<Stream>>, new: &Stream) -> Parts {
-    let empty = (State::default(), OrdMap::new());
-    let (state, covered) = old.map_or((&empty.0, &empty.1), |old| (old.state(), old.covered()));
-    let purged = diff(covered, new.covered()).filter_map(|(&start, old, new)| {
+/// Those of a `StreamRows`.
+fn stream_lists<'a>(old: Option<&'a Arc<Stream>>, new: &'a Stream) -> [List<'a>; 11] {
+    static EMPTY: LazyLock<Stream> =
+        LazyLock::new(|| Stream::new(Space::default(), GroupId::ZERO, StreamId::ZERO, 0));
+    let old = old.map_or(&*EMPTY, Arc::as_ref);
+    let purged = diff(old.covered(), new.covered()).filter_map(|(&start, old, new)| {
         let [old, new] = [old, new].map(|end| end.filter(|end| Purges::is_kept(start, **end)));
         (old != new).then_some((start, new))
     });
-    let roster = new.state().roster.changes_from(&state.roster).into_iter();
-    Parts::of(&[
-        &Vec::from_iter(roster.map(|(user, member)| (user, member.map(Nameless)))),
-        &new.state().bans.changes_from(&state.bans),
-        &new.state().invites.changes_from(&state.invites),
-        &Vec::from_iter(purged),
-        &rows(old.map_or(&OrdMap::new(), |old| &old.warrants.entries), &new.warrants.entries),
-        &rows(old.map_or(&OrdMap::new(), |old| &old.unread), &new.unread),
-        &new.state().turns.changes_from(&state.turns),
-        &rows(&state.names.former, &new.state().names.former),
-        &rows(&state.names.awaited, &new.state().names.awaited),
-        &rows(state.meters.rows(), new.state().meters.rows()),
-        &rows(old.map_or(&OrdMap::new(), |old| &old.warrants.grounds), &new.warrants.grounds),
-    ])
+    let (before, after) = (old.state(), new.state());
+    let nameless = after.roster.changes_from(&before.roster).map(|(user, mut member)| {
+        member.iter_mut().for_each(Member::strip);
+        (user, member)
+    });
+    [
+        list(nameless),
+        list(after.bans.changes_from(&before.bans)),
+        list(after.invites.changes_from(&before.invites)),
+        list(purged),
+        list(rows(&old.warrants.entries, &new.warrants.entries)),
+        list(rows(&old.unread, &new.unread)),
+        list(after.turns.changes_from(&before.turns)),
+        list(rows(&before.names.former, &after.names.former)),
+        list(rows(&before.names.awaited, &after.names.awaited)),
+        list(rows(before.meters.rows(), after.meters.rows())),
+        list(rows(&old.warrants.grounds, &new.warrants.grounds)),
+    ]
 }
 
 /// Encodes a `TenureChanges`.
 fn tenure_changes(old: Option<&Arc<Group>>, new: &Group) -> Parts {
-    let empty = (OrdMap::new(), Refusals::default());
+    let empty = (OrdMap::new(), Refusals::default(), OrdMap::new());
     let (streams, refusals) =
         old.map_or((&empty.0, &empty.1), |old| (&old.streams, &old.tenure.refusals));
     let listed = diff(streams, &new.streams).filter(|(_, old, new)| old.is_some() != new.is_some());
-    Parts::of(&[
-        &Vec::from_iter(listed.map(|(id, _, new)| (id, new.map(drop)))),
-        &rows(refusals.rows(), new.tenure.refusals.rows()),
-        &rows(old.map_or(&OrdMap::new(), |old| &old.homes.rows), &new.homes.rows),
+    Parts::of([
+        list(listed.map(|(id, _, new)| (id, new.map(drop)))),
+        list(rows(refusals.rows(), new.tenure.refusals.rows())),
+        list(rows(old.map_or(&empty.2, |old| &old.homes.rows), &new.homes.rows)),
     ])
 }
 
@@ -246,12 +270,12 @@ fn root_changes(old: Option<&View>, new: &View) -> Parts {
         let [old, new] = [old, new].map(|group| group.map(|group| group.tenure.arrival));
         (old != new).then_some((id, new))
     });
-    Parts::of(&[
-        &Vec::from_iter(tenures),
-        &rows(&old.directory, &new.directory),
-        &rows(&old.offers, &new.offers),
-        &rows(old.accounts.handles(), new.accounts.handles()),
-        &rows(old.vaults.rows(), new.vaults.rows()),
-        &rows(&old.rulings, &new.rulings),
+    Parts::of([
+        list(tenures),
+        list(rows(&old.directory, &new.directory)),
+        list(rows(&old.offers, &new.offers)),
+        list(rows(old.accounts.handles(), new.accounts.handles())),
+        list(rows(old.vaults.rows(), new.vaults.rows())),
+        list(rows(&old.rulings, &new.rulings)),
     ])
 }

@@ -2,7 +2,7 @@
 //! that is lost would take its whole group or log with it.
 
 use bytes::Bytes;
-use guildhall_store::{Batch, Key, Life, Space, Store, StoreError};
+use guildhall_store::{Batch, Key, Life, Put, Space, Store, StoreError};
 
 /// Where the values of `space` are stored again.
 pub fn second(space: Space) -> Space {
@@ -17,9 +17,12 @@ pub fn second_key(key: Key) -> Key {
 /// Has `batch` do to the second copies what it does to the first.
 pub fn double(Batch { removals, puts }: &mut Batch) {
     removals.extend(removals.clone().into_iter().map(second));
-    puts.extend(
-        puts.clone().into_iter().map(|(key, _, value)| (second_key(key), Life::Second, value)),
-    );
+    *puts = std::mem::take(puts).into_iter().flat_map(twice).collect();
+}
+
+/// Both copies of a value.
+pub fn twice((key, life, value): Put) -> [Put; 2] {
+    [(key, life, value.clone()), (second_key(key), Life::Second, value)]
 }
 
 /// Either copy of a value. Before data format 5 there is only the first.

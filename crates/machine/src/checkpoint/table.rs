@@ -6,9 +6,11 @@
 //! bytes written, and the bytes read at a start, stay within a small multiple of what is needed.
 
 use std::collections::BTreeMap;
+use std::convert::identity;
 
-use guildhall_protocol::{PublicKey, Tag, decode, encode, hash};
-use guildhall_store::{Batch, Key, Life, Space, Store, StoreError};
+use bytes::Bytes;
+use guildhall_protocol::{decode, encode};
+use guildhall_store::{Batch, Key, Life, Put, Space, Store, StoreError};
 use imbl::OrdMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -39,29 +41,49 @@ pub fn save<T: Copy, Changes: Into<Parts>>(
     old: Option<T>,
     changes: impl Fn(Option<T>) -> Changes,
 ) {
+    let delta = old.map(|_| || changes(old).into());
+    if !save_delta((store, batch), space, header, delta) {
+        batch.puts.extend(puts(space, 1, changes(None).into().0));
+    }
+}
+
+/// The part of [`save`] that builds on what is stored. Unless it returns true, a base must follow.
+pub fn save_delta(
+    (store, batch): (&dyn Store, &mut Batch),
+    space: Space,
+    header: &impl Serialize,
+    delta: Option<impl FnOnce() -> Parts>,
+) -> bool {
+    batch.puts.extend(puts(space, 0, [encode(header)]));
     let lengths = store.lengths(space, 1..u64::MAX);
     let base = lengths.iter().position(|length| (*length as usize) < PART_BYTES);
     let (base, deltas) = lengths.split_at(base.map_or(lengths.len(), |last| last + 1));
     let stored = |lengths: &[u32]| weight(lengths.iter().map(|length| *length as usize));
-    let (first, values) = match old.filter(|_| !base.is_empty()).map(|it| changes(Some(it)).into())
-    {
-        Some(delta) if !delta.has_rows() => (1, Vec::new()),
+    match delta.filter(|_| !base.is_empty()).map(|delta| delta()) {
+        Some(delta) if !delta.has_rows() => {}
         Some(Parts(delta))
             if stored(deltas) + weight(delta.iter().map(Vec::len)) + VALUE_WEIGHT
                 <= stored(base) =>
         {
-            (1 + lengths.len() as u64, delta)
+            batch.puts.extend(puts(space, 1 + lengths.len() as u64, delta));
         }
         _ => {
             batch.removals.push(space);
-            (1, changes(None).into().0)
+            return false;
         }
-    };
-    let values = [(0, encode(header))].into_iter().chain((first..).zip(values));
-    let put = |(index, value): (u64, Vec<u8>)| {
+    }
+    true
+}
+
+/// Of `values`, from the index `first` on.
+pub fn puts(
+    space: Space,
+    first: u64,
+    values: impl IntoIterator<Item = Vec<u8>>,
+) -> impl Iterator<Item = Put> {
+    (first..).zip(values).map(move |(index, value)| {
         (Key { space, index }, Life::Changing, value.into_boxed_slice().into())
-    };
-    batch.puts.extend(values.map(put));
+    })
 }
 
 fn weight(lengths: impl Iterator<Item = usize>) -> usize {
@@ -73,14 +95,35 @@ pub fn load<Header: DeserializeOwned, Changes: DeserializeOwned + Send>(
     store: &dyn Store,
     space: Space,
 ) -> Result<(Header, Vec<Changes>), StoreError> {
-    let count = store.lengths(space, 0..u64::MAX).len().max(2) as u64;
-    let each = |_| (0..count).map(|index| seconds::get(store, Key { space, index })).collect();
-    let values: Result<_, StoreError> = store.get_run(space, 0..count).or_else(each);
-    let values = values?.into_iter().collect::<Option<Vec<_>>>();
-    let values = values.ok_or_else(|| damaged("a part of the checkpoint is missing"))?;
-    let rows = values.iter().map(|value| value.len() / STORED_ROW_BYTES).sum();
-    let changes = parallel::map(rows, &values[1..], |value| decode(value).map_err(damaged));
-    Ok((decode(&values[0]).map_err(damaged)?, changes.into_iter().collect::<Result<_, _>>()?))
+    load_with(store, space, identity)
+}
+
+/// The same, with each value as `take` leaves it. A large table is never in memory as it is stored.
+pub fn load_with<Header: DeserializeOwned, Changes: DeserializeOwned, Taken: Send>(
+    store: &dyn Store,
+    space: Space,
+    take: impl Fn(Changes) -> Taken + Sync,
+) -> Result<(Header, Vec<Taken>), StoreError> {
+    let lengths = store.lengths(space, 0..u64::MAX);
+    let (count, rows) = (lengths.len().max(2) as u64, rows_in(&lengths));
+    let is_small = rows < PART_BYTES / STORED_ROW_BYTES;
+    let together = is_small.then(|| store.get_run(space, 0..count).ok()).flatten();
+    let read = |index: u64| -> Result<Bytes, StoreError> {
+        let value = match &together {
+            Some(values) => values[index as usize].clone(),
+            None => seconds::get(store, Key { space, index })?,
+        };
+        value.ok_or_else(|| damaged("a part of the checkpoint is missing"))
+    };
+    let header = decode(&read(0)?).map_err(damaged)?;
+    let taken = |index: &u64| decode(&read(*index)?).map(&take).map_err(damaged);
+    let changes = parallel::map(rows, &Vec::from_iter(1..count), taken);
+    Ok((header, changes.into_iter().collect::<Result<_, _>>()?))
+}
+
+/// About how many members would fill values of these `lengths`.
+pub fn rows_in(lengths: &[u32]) -> usize {
+    lengths.iter().map(|length| *length as usize / STORED_ROW_BYTES).sum()
 }
 
 /// The rows that are left after a base and its later changes.
@@ -88,14 +131,6 @@ pub fn fold<K: Ord, V>(changes: Vec<Rows<K, V>>) -> impl Iterator<Item = (K, V)>
     let mut rows = BTreeMap::new();
     rows.extend(changes.into_iter().flatten());
     rows.into_iter().filter_map(|(key, value)| Some((key, value?)))
-}
-
-/// The same without a copy, and in the order of a Merkle map, so that maps of its runs merge at once.
-pub fn in_map_order<V: Sync>(changes: &[Rows<PublicKey, V>]) -> Vec<(&PublicKey, &V)> {
-    let mut rows = Vec::from_iter(changes.iter().flatten());
-    parallel::sort_by_key(&mut rows, |(key, _)| hash(Tag::MapPath, key));
-    let last = rows.chunk_by(|one, other| one.0 == other.0).filter_map(<[_]>::last);
-    last.filter_map(|(key, value)| Some((key, value.as_ref()?))).collect()
 }
 
 #[cfg(test)]
@@ -107,6 +142,7 @@ mod tests {
     use guildhall_store::PackStore;
 
     use super::*;
+    use crate::checkpoint::parts::list;
 
     type Map = OrdMap<u32, Bytes>;
 
@@ -118,7 +154,7 @@ mod tests {
         let (space, row) = ([1; 16], |byte| Bytes::from(vec![byte; 1 << 20]));
         let put = |old: Option<&Map>, new: &Map| {
             let (mut batch, empty) = (Batch::default(), Map::new());
-            let changes = |old: Option<&Map>| Parts::of(&[&rows(old.unwrap_or(&empty), new)]);
+            let changes = |old: Option<&Map>| Parts::of([list(rows(old.unwrap_or(&empty), new))]);
             save((&store, &mut batch), space, &(), old, changes);
             assert!(batch.puts.iter().all(|it| it.2.len() < PART_BYTES + (1 << 20)));
             let is_rewritten = !batch.removals.is_empty();

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use guildhall_protocol::{GroupId, StreamId, encode};
-use guildhall_store::{Batch, Key, Life, StoreError};
+use guildhall_store::{Batch, Key, Life, Put, StoreError};
 
 use super::{Archive, BLOCK_SLOTS, Block, ReadError, skeleton_key};
 
@@ -61,7 +61,7 @@ impl BlockWriter<'_> {
     fn write_if_full(&mut self) -> Result<(), StoreError> {
         let step_bytes = self.archive.volumes.as_ref().map_or(usize::MAX, |it| it.step_bytes());
         if self.bytes >= self.archive.batch_bytes.min(step_bytes) {
-            self.write()?;
+            self.write(&mut std::iter::empty())?;
         }
         Ok(())
     }
@@ -112,16 +112,21 @@ impl BlockWriter<'_> {
         self.batch.puts.push((skeleton_key(key), Life::Apart, <_>::default()));
     }
 
-    pub fn commit(mut self) -> Result<(), StoreError> {
-        self.write()
+    pub fn commit(self) -> Result<(), StoreError> {
+        self.commit_with(std::iter::empty())
     }
 
-    fn write(&mut self) -> Result<(), StoreError> {
+    /// See [`guildhall_store::Store::commit_with`].
+    pub fn commit_with(mut self, mut more: impl Iterator<Item = Put>) -> Result<(), StoreError> {
+        self.write(&mut more)
+    }
+
+    fn write(&mut self, more: &mut dyn Iterator<Item = Put>) -> Result<(), StoreError> {
         let (Archive { store, volumes, .. }, bytes) =
             (self.archive, std::mem::take(&mut self.bytes));
         if let Some(volumes) = volumes.as_ref().filter(|_| bytes > 0) {
             self.archive.rewrite(|store| volumes.make_room(store, bytes, self.has_copy))?;
         }
-        store.commit(std::mem::take(&mut self.batch))
+        store.commit_with(std::mem::take(&mut self.batch), more)
     }
 }

@@ -15,6 +15,7 @@ use guildhall_protocol::{Contact, Hint, Member, MerkleMap, Move, PublicKey};
 use imbl::OrdMap;
 
 pub use self::row::{HomeRow, Kept};
+use crate::parallel;
 
 pub type HomeRows = OrdMap<PublicKey, Arc<HomeRow>>;
 
@@ -28,10 +29,16 @@ pub struct Homes {
 
 impl Homes {
     pub(super) fn new(roster: &MerkleMap<Member>) -> Self {
-        let mut members = hashbrown::HashMap::<_, u64>::new();
-        for home in roster.iter().filter_map(|(_, member)| member.profile.home) {
-            *members.entry(home).or_default() += 1;
-        }
+        type Counts = hashbrown::HashMap<PublicKey, u64>;
+        let add = |mut counts: Counts, (home, count)| {
+            *counts.entry(home).or_default() += count;
+            counts
+        };
+        let shares = parallel::map_shares(roster.len(), |share| {
+            let homes = roster.iter_in(share).filter_map(|(_, member)| member.profile.home);
+            homes.map(|home| (home, 1)).fold(Counts::new(), add)
+        });
+        let members = shares.into_iter().flatten().fold(Counts::new(), add);
         Self { members: members.into_iter().collect(), ..Self::default() }
     }
 

@@ -32,8 +32,8 @@ impl Group {
     }
 
     fn streams_for(&self, user: PublicKey, certificate: &Certificate) -> Vec<StreamId> {
-        let circles = if certificate.number > 0 { self.circles_of(&user) } else { &[] };
-        [&[self.id().group.stream()], circles].concat()
+        let circles = if certificate.number > 0 { self.circles_of(&user) } else { Vec::new() };
+        [&[self.id().group.stream()], &circles[..]].concat()
     }
 
     /// What committing `certificate` counts for.

@@ -33,7 +33,7 @@ impl State {
     fn standing(&self, subject: Subject) -> Option<Standing> {
         Some(match subject {
             Subject::Member(user) => {
-                let &Member { joined, role, .. } = self.roster.get(&user)?;
+                let Member { joined, role, .. } = self.roster.get(&user)?;
                 Standing::Member { joined, role, keys: self.keys(&user) }
             }
             Subject::Channel(id) => {
@@ -61,7 +61,7 @@ impl State {
             | Content::CertifyAtHome { user, .. } => [member(user), None],
             Content::PassOwnership { user, .. } => [member(user), member(entry.author)],
             Content::Loss { owner: Some(owner), .. } => {
-                [member(owner.user), self.roster.highest().and_then(|(former, _)| member(*former))]
+                [member(owner.user), self.roster.highest().and_then(|(former, _)| member(former))]
             }
             Content::Channel(super::ChannelChange::Archive { channel, .. }) => {
                 [Some(Subject::Channel(channel)), None]

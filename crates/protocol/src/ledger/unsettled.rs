@@ -42,7 +42,7 @@ impl Ledger {
         let earlier = self.unsettled.iter().flat_map(|unsettled| unsettled.moves.iter().copied());
         let later = self.state.roster.deferred_changes().map(|(user, rows)| Move {
             user,
-            is_member: rows.map(|row| row.is_some()),
+            is_member: rows.each_ref().map(Option::is_some),
             homes: rows.map(|row| row?.profile.home),
         });
         earlier.chain(later).collect()

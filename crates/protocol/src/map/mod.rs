@@ -5,35 +5,55 @@
 
 mod deferred;
 mod diff;
+mod page;
 mod proof;
+mod row;
+mod share;
+#[cfg(test)]
+mod tests;
 mod together;
 mod trie;
 
 use std::cell::Cell;
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser::SerializeSeq};
+use serde::de::{self, DeserializeOwned};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeSeq};
 
 use self::deferred::Deferred;
 pub use self::deferred::{Both, JOB_ROWS};
+use self::page::{CELLS, cell_of};
 pub use self::proof::{MapProof, MapProofError, Token};
-use self::trie::{Link, Node, Row, bit, sort_distinct};
-use crate::{Hash, PublicKey, Tag, hash};
+use self::row::{Edits, Row};
+pub use self::share::Share;
+use self::trie::{Link, Node};
+use crate::codec::{hash_pair, hash_parts};
+use crate::{Hash, PublicKey, Tag, decode, encode_into, hash};
 
-/// The value of a row.
-pub trait MapValue: Clone + Serialize {
+/// The value of a row. A map holds it packed, and gives out copies.
+pub trait MapValue: Clone + Serialize + DeserializeOwned {
+    /// Without this a map is only an index, which has no root, proofs, ranks or differences.
+    const IS_HASHED: bool = true;
+
     /// See [`MerkleMap::highest`].
     fn rank(&self) -> u64 {
         0
     }
 
-    /// What is hashed in its place, if it has a [text that can be erased](crate::Cover).
-    fn stripped(&self) -> Option<Self> {
-        None
+    /// Leaves what is hashed, if it has a [text that can be erased](crate::Cover).
+    fn strip(&mut self) {}
+
+    /// Appends the bytes that stand for it in memory.
+    fn pack(&self, bytes: &mut Vec<u8>) {
+        encode_into(bytes, self);
+    }
+
+    /// The value that was packed as `bytes`.
+    fn unpack(bytes: &[u8]) -> Self {
+        decode(bytes).expect("it was packed so")
     }
 }
 
 impl MapValue for u64 {}
-impl MapValue for crate::Invite {}
 impl MapValue for crate::Origin {}
 
 #[cfg(feature = "planted")]
@@ -42,13 +62,19 @@ thread_local! {
     pub static ROWS_WALKED: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
 }
 
-/// An entry's author is sought about ten times in a row, so each thread remembers the last path.
+/// An entry's author and the maker of its invite are sought in turn, about ten times. So each thread
+/// remembers the last two paths.
 pub(crate) fn path_of(key: &PublicKey) -> Hash {
-    thread_local!(static LAST: Cell<Option<(PublicKey, Hash)>> = const { Cell::new(None) });
-    let known = LAST.get().filter(|(last, _)| last == key);
-    let (_, path) = known.unwrap_or_else(|| (*key, hash(Tag::MapPath, key)));
-    LAST.set(Some((*key, path)));
-    path
+    thread_local!(static LAST: [Cell<Option<(PublicKey, Hash)>>; 2] = const { [const { Cell::new(None) }; 2] });
+    LAST.with(|[last, other]| {
+        if last.get().is_none_or(|it| it.0 != *key) {
+            last.swap(other);
+        }
+        let known = last.get().filter(|it| it.0 == *key);
+        let (_, path) = known.unwrap_or_else(|| (*key, hash_path(key)));
+        last.set(Some((*key, path)));
+        path
+    })
 }
 
 /// The start of the hash by which a map keeps `key`.
@@ -56,8 +82,23 @@ pub fn path_start(key: &PublicKey) -> [u8; 8] {
     path_of(key).0.as_chunks().0[0]
 }
 
-fn leaf_hash<V: MapValue>(key: &PublicKey, value: &V) -> Hash {
-    hash(Tag::MapLeaf, &(key, value.stripped().as_ref().unwrap_or(value)))
+fn hash_path(key: &PublicKey) -> Hash {
+    hash_parts(Tag::MapPath, [&key.0])
+}
+
+/// The `count` bits of `path` from `depth` on, up to eight.
+fn bits(path: &Hash, depth: usize, count: usize) -> usize {
+    let byte = |at: usize| path.0.get(at).map_or(0, |it| usize::from(*it));
+    (byte(depth / 8) << 8 | byte(depth / 8 + 1)) >> (16 - depth % 8 - count) & ((1 << count) - 1)
+}
+
+fn leaf_hash<V: MapValue>(key: &PublicKey, mut value: V) -> Hash {
+    value.strip();
+    hash(Tag::MapLeaf, &(key, value))
+}
+
+fn branch_hash(left: &Hash, right: &Hash) -> Hash {
+    hash_pair(Tag::MapBranch, left, right)
 }
 
 /// See the module. Cloning is cheap, and the clone never changes.
@@ -77,6 +118,7 @@ impl<V> Default for MerkleMap<V> {
 impl<V: MapValue> MerkleMap<V> {
     /// The root hash, which is zero for an empty map.
     pub fn root(&self) -> Hash {
+        const { assert!(V::IS_HASHED) };
         self.root.hash
     }
 
@@ -85,55 +127,78 @@ impl<V: MapValue> MerkleMap<V> {
         self.len
     }
 
+    /// The memory that it asks for, shared or not.
+    pub fn bytes(&self) -> u64 {
+        self.root.bytes
+    }
+
     /// Whether there are no rows.
     pub fn is_empty(&self) -> bool {
         self.len == 0
     }
 
     /// The value of `key`.
-    pub fn get(&self, key: &PublicKey) -> Option<&V> {
-        let deferred = self.deferred.as_ref().and_then(|deferred| deferred.get(key));
-        deferred.unwrap_or_else(|| self.get_in_trie(key))
-    }
-
-    fn get_in_trie(&self, key: &PublicKey) -> Option<&V> {
-        // Most maps of bans and invites have one row or none, and need no path.
-        if let Some(rows @ ([] | [_])) = self.root.node.list() {
-            return rows.iter().find(|row| row.leaf.0 == *key).map(|row| &row.leaf.1);
+    #[inline]
+    pub fn get(&self, key: &PublicKey) -> Option<V> {
+        match self.deferred.as_ref().and_then(|deferred| deferred.get(key)) {
+            Some(value) => value.cloned(),
+            None if self.len == 0 => None,
+            None => self.row(key).map(|row| row.value()),
         }
-        let path = path_of(key);
-        self.rows_near(&path).iter().find(|row| row.is(key, &path)).map(|row| &row.leaf.1)
     }
 
-    fn rows_near(&self, path: &Hash) -> &[Row<V>] {
-        let (mut node, mut depth) = (&self.root.node, 0);
-        while let Node::Branch(halves) = node {
-            (node, depth) = (&halves[bit(path, depth)].node, depth + 1);
+    /// Whether `key` has a value, which is not unpacked.
+    #[inline]
+    pub fn contains(&self, key: &PublicKey) -> bool {
+        match self.deferred.as_ref().and_then(|deferred| deferred.get(key)) {
+            Some(value) => value.is_some(),
+            None => self.len > 0 && self.row(key).is_some(),
         }
-        node.list().unwrap_or_default()
     }
 
-    /// The value of a key whose hash begins with `start`. It sees no deferred edit.
-    pub fn get_by_path(&self, start: [u8; 8]) -> Option<&V> {
+    /// It sees no deferred edit.
+    fn row(&self, key: &PublicKey) -> Option<Row<'_, V>> {
+        // Most maps of invites have a few rows, and need no path.
+        let mut rows = match self.root.page().filter(|page| page.len() <= CELLS) {
+            Some(page) => page.rows(0..CELLS),
+            None => {
+                let path = path_of(key);
+                let (link, depth) = self.root.towards(&path, usize::MAX);
+                let cell = cell_of(&path, depth);
+                link.page()?.rows(cell..cell + 1)
+            }
+        };
+        rows.find(|row| row.key() == *key)
+    }
+
+    /// The value of a key whose hash begins with `start`.
+    pub fn get_by_path(&self, start: [u8; 8]) -> Option<V> {
         self.row_by_path(start).map(|(_, value)| value)
     }
 
     /// The same, with the key.
-    pub fn row_by_path(&self, start: [u8; 8]) -> Option<(&PublicKey, &V)> {
-        let mut path = Hash::ZERO;
-        path.0[..8].copy_from_slice(&start);
-        self.rows_near(&path).iter().find(|row| row.may_be_at(&path)).map(Row::pair)
+    pub fn row_by_path(&self, start: [u8; 8]) -> Option<(PublicKey, V)> {
+        self.find_in(Share::at(&start), |_| true)
     }
 
-    /// The last of the rows with the highest [rank](MapValue::rank). It costs as much as a lookup.
-    pub fn highest(&self) -> Option<(&PublicKey, &V)> {
+    /// A row of `share`, which is small, whose value `fits`.
+    pub(crate) fn find_in(
+        &self,
+        share: Share,
+        fits: impl Fn(&V) -> bool,
+    ) -> Option<(PublicKey, V)> {
+        let stored = self.root.rows_in(share).filter(|row| self.is_unedited(&row.key()));
+        stored.map(Row::pair).chain(self.deferred_in(share)).find(|(_, value)| fits(value))
+    }
+
+    /// The last of the rows with the highest [rank](MapValue::rank). It reads one page.
+    pub fn highest(&self) -> Option<(PublicKey, V)> {
         debug_assert_eq!(self.deferred_edits(), 0);
-        let mut node = &self.root.node;
-        while let Node::Branch(halves) = node {
-            let halves = halves.iter().filter(|half| !matches!(half.node, Node::Empty));
-            node = &halves.max_by_key(|half| half.rank)?.node;
+        let mut link = &self.root;
+        while let Node::Branch(halves) = &link.node {
+            link = halves.iter().filter(|half| !half.is_empty()).max_by_key(|half| half.rank)?;
         }
-        node.list()?.iter().map(Row::pair).max_by_key(|(_, value)| value.rank())
+        link.rows().map(Row::pair).max_by_key(|(_, value)| value.rank())
     }
 
     /// Sets the value of `key`.
@@ -148,7 +213,7 @@ impl<V: MapValue> MerkleMap<V> {
 
     /// Changes the value of `key`, if it has one.
     pub fn update(&mut self, key: &PublicKey, change: impl FnOnce(&mut V)) {
-        if let Some(mut value) = self.get(key).cloned() {
+        if let Some(mut value) = self.get(key) {
             change(&mut value);
             self.insert(*key, value);
         }
@@ -160,17 +225,38 @@ impl<V: MapValue> MerkleMap<V> {
     }
 
     /// Every row, in the order of the keys' hashes.
-    pub fn iter(&self) -> impl Iterator<Item = (&PublicKey, &V)> {
-        debug_assert_eq!(self.deferred_edits(), 0);
-        self.root.rows().map(|row| {
-            #[cfg(feature = "planted")]
-            ROWS_WALKED.set(ROWS_WALKED.get() + 1);
-            row.pair()
-        })
+    pub fn iter(&self) -> impl Iterator<Item = (PublicKey, V)> {
+        self.iter_in(Share::at(&[]))
     }
 
-    fn rows(pairs: impl IntoIterator<Item = (PublicKey, V)>) -> Vec<Row<V>> {
-        pairs.into_iter().map(|(key, value)| Row::of((key, value).into(), &path_of(&key))).collect()
+    /// The same of one `share`.
+    pub fn iter_in(&self, share: Share) -> impl Iterator<Item = (PublicKey, V)> {
+        self.walk(share).map(Row::pair)
+    }
+
+    /// Only their keys.
+    pub fn keys_in(&self, share: Share) -> impl Iterator<Item = PublicKey> {
+        self.walk(share).map(|row| row.key())
+    }
+
+    fn walk(&self, share: Share) -> impl Iterator<Item = Row<'_, V>> {
+        debug_assert_eq!(self.deferred_edits(), 0);
+        let rows = self.root.rows_in(share);
+        #[cfg(feature = "planted")]
+        let rows = rows.inspect(|_| ROWS_WALKED.set(ROWS_WALKED.get() + 1));
+        rows
+    }
+
+    fn of(leaves: &[row::Leaf<'_>]) -> Self {
+        Self { root: Link::build(leaves, 0), len: leaves.len() as u64, deferred: None }
+    }
+}
+
+impl<V: MapValue> FromIterator<(PublicKey, V)> for Edits {
+    fn from_iter<I: IntoIterator<Item = (PublicKey, V)>>(rows: I) -> Self {
+        let mut edits = Self::default();
+        rows.into_iter().for_each(|(key, value)| edits.push(&key, path_of(&key), Some(value)));
+        edits
     }
 }
 
@@ -178,9 +264,11 @@ impl<V: MapValue> MerkleMap<V> {
 /// key, the first is kept.
 impl<V: MapValue> FromIterator<(PublicKey, V)> for MerkleMap<V> {
     fn from_iter<I: IntoIterator<Item = (PublicKey, V)>>(rows: I) -> Self {
-        let mut leaves = Self::rows(rows);
-        sort_distinct(&mut leaves);
-        Self { root: Link::build(&leaves, 0), len: leaves.len() as u64, deferred: None }
+        let edits = Edits::from_iter(rows);
+        let mut leaves = Vec::from_iter(edits.leaves());
+        leaves.sort_by_key(|leaf| leaf.path);
+        leaves.dedup_by_key(|leaf| leaf.path);
+        Self::of(&leaves)
     }
 }
 
@@ -192,12 +280,13 @@ impl<V: MapValue> Serialize for MerkleMap<V> {
     }
 }
 
-impl<'de, V: MapValue + Deserialize<'de>> Deserialize<'de> for MerkleMap<V> {
+impl<'de, V: MapValue> Deserialize<'de> for MerkleMap<V> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let leaves = Self::rows(Vec::<(PublicKey, V)>::deserialize(deserializer)?);
-        if !leaves.is_sorted_by(|left, right| left.order(right).is_lt()) {
+        let edits = Edits::from_iter(Vec::<(PublicKey, V)>::deserialize(deserializer)?);
+        let leaves = Vec::from_iter(edits.leaves());
+        if !leaves.is_sorted_by(|left, right| left.path < right.path) {
             return Err(de::Error::custom("map rows are out of order"));
         }
-        Ok(Self { root: Link::build(&leaves, 0), len: leaves.len() as u64, deferred: None })
+        Ok(Self::of(&leaves))
     }
 }

@@ -1,15 +1,15 @@
 //! Proofs of the rows in a range of hashed keys: how they are made, and how they are checked.
 
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
-use super::trie::{hash_of, split};
-use super::{Link, MapValue, MerkleMap, Node, Row, leaf_hash, path_of};
-use crate::codec::hash_pair;
+use super::page::{CELLS, Cell, Page, hash_of_cells};
+use super::row::{Leaf, hash_of, split};
+use super::{Link, MapValue, MerkleMap, Node, branch_hash, leaf_hash, path_of};
 use crate::limits::PROOF_TOKENS_MAX;
-use crate::{Hash, PublicKey, Tag, bounded};
+use crate::{Hash, PublicKey, bounded};
 
 const LAST_PATH: Hash = Hash([0xff; 32]);
 
@@ -103,12 +103,13 @@ struct Prover<V, P> {
 
 impl<V: MapValue, P: Paths> Prover<V, P> {
     fn link(&mut self, link: &Link<V>, region: Region) {
+        const { assert!(V::IS_HASHED) };
         match &link.node {
-            Node::Empty => self.tokens.push(Token::Empty),
+            _ if link.hash == Hash::ZERO => self.tokens.push(Token::Empty),
             _ if !self.paths.meet(region.first, region.last) => {
                 self.tokens.push(Token::Pruned(link.hash))
             }
-            Node::List(rows) => self.list(rows, region),
+            Node::Page(page) => self.cells((page, &page.cells()), 0..CELLS, region),
             Node::Branch(halves) => {
                 self.tokens.push(Token::Branch);
                 halves.iter().zip(region.halves()).for_each(|(it, half)| self.link(it, half));
@@ -116,17 +117,31 @@ impl<V: MapValue, P: Paths> Prover<V, P> {
         }
     }
 
-    fn list(&mut self, rows: &[Row<V>], region: Region) {
+    fn cells(&mut self, page: (&Page<V>, &[Cell]), cells: Range<usize>, region: Region) {
+        let own = &page.1[cells.clone()];
+        let rows: usize = own.iter().map(|cell| cell.rows).sum();
+        if rows > 0 && !self.paths.meet(region.first, region.last) {
+            self.tokens.push(Token::Pruned(hash_of_cells(own)));
+        } else if rows <= 1 || own.len() == 1 {
+            self.list(&Vec::from_iter(page.0.rows(cells).map(|row| row.leaf())), region);
+        } else {
+            self.tokens.push(Token::Branch);
+            let middle = cells.start.midpoint(cells.end);
+            let halves = [cells.start..middle, middle..cells.end].into_iter().zip(region.halves());
+            halves.for_each(|(cells, half)| self.cells(page, cells, half));
+        }
+    }
+
+    fn list(&mut self, rows: &[Leaf<'_>], region: Region) {
         match rows {
             [] => self.tokens.push(Token::Empty),
             _ if !self.paths.meet(region.first, region.last) => {
                 self.tokens.push(Token::Pruned(hash_of(rows, region.depth)));
             }
-            [row] => {
-                self.tokens.push(Token::Leaf(row.leaf.0, row.leaf.1.clone()));
-                let path = row.path();
-                if self.paths.meet(path, path) {
-                    self.paths.found(path);
+            [leaf] => {
+                self.tokens.extend(leaf.row().map(|row| Token::Leaf(row.key(), row.value())));
+                if self.paths.meet(leaf.path, leaf.path) {
+                    self.paths.found(leaf.path);
                 }
             }
             _ => {
@@ -212,13 +227,13 @@ impl<V: MapValue> MapProof<V> {
                 if paths.meet(path, path) {
                     rows.push((*key, value.clone()));
                 }
-                (region.first..=region.last).contains(&path).then(|| leaf_hash(key, value))
+                (region.first..=region.last).contains(&path).then(|| leaf_hash(key, value.clone()))
             }
             Token::Branch if region.depth == 256 => None,
             Token::Branch => {
                 let [left, right] = region.halves();
                 let left = Self::rebuild(tokens, left, paths, rows)?;
-                Some(hash_pair(Tag::MapBranch, &left, &Self::rebuild(tokens, right, paths, rows)?))
+                Some(branch_hash(&left, &Self::rebuild(tokens, right, paths, rows)?))
             }
         }
     }

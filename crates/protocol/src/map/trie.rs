@@ -1,17 +1,17 @@
-//! The trie in memory.
-//!
-//! A branch takes about as much room as a row, and a binary trie has more branches than rows. So a
-//! small subtree is just a list of its rows, and the hashes inside it are computed when needed.
+//! The trie in memory: branches that views share, above [pages](super::page).
 
-use std::cmp::Ordering;
 use std::sync::Arc;
 
-use super::{MapValue, leaf_hash, path_of};
-use crate::codec::hash_pair;
-use crate::{Hash, PublicKey, Tag};
+use super::page::{CELL_BITS, CELLS, PAGE_ROWS_MAX, Page, cell_of, hash_of_cells};
+use super::row::{Leaf, Row, edited, split};
+use super::{MapValue, Share, bits, branch_hash};
+use crate::Hash;
 
-/// A subtree is a list exactly while it has no more rows than this.
-pub const LIST_ROWS_MAX: usize = 8;
+/// A branch has more rows than this. So a page that has just been split is not joined at once.
+pub const BRANCH_ROWS_ABOVE: usize = PAGE_ROWS_MAX / 2;
+
+/// Its counts of references.
+const ARC_BYTES: u64 = 16;
 
 /// A subtree, with what its parent needs to know of it.
 #[derive(Clone, Debug)]
@@ -19,265 +19,151 @@ pub struct Link<V> {
     pub hash: Hash,
     /// The highest of its rows'. No hash covers it.
     pub rank: u64,
+    /// The memory that it takes.
+    pub bytes: u64,
     pub node: Node<V>,
 }
 
 #[derive(Clone, Debug)]
 pub enum Node<V> {
-    Empty,
-    /// In the order of their paths.
-    List(Arc<[Row<V>]>),
+    Page(Page<V>),
     Branch(Arc<[Link<V>; 2]>),
-}
-
-#[derive(Clone, Debug)]
-pub struct Row<V> {
-    /// The start of its path, which nearly always tells it from its neighbours.
-    prefix: u64,
-    pub hash: Hash,
-    pub leaf: Arc<(PublicKey, V)>,
-}
-
-fn prefix_of(path: &Hash) -> u64 {
-    u64::from_be_bytes(path.0.as_chunks().0[0])
-}
-
-pub fn bit(path: &Hash, depth: usize) -> usize {
-    usize::from(path.0[depth / 8] >> (7 - depth % 8) & 1)
-}
-
-impl<V: MapValue> Row<V> {
-    pub fn of(leaf: Arc<(PublicKey, V)>, path: &Hash) -> Self {
-        Self { prefix: prefix_of(path), hash: leaf_hash(&leaf.0, &leaf.1), leaf }
-    }
-
-    pub fn pair(&self) -> (&PublicKey, &V) {
-        (&self.leaf.0, &self.leaf.1)
-    }
-
-    pub fn path(&self) -> Hash {
-        path_of(&self.leaf.0)
-    }
-
-    pub fn may_be_at(&self, path: &Hash) -> bool {
-        self.prefix == prefix_of(path)
-    }
-
-    pub fn is(&self, key: &PublicKey, path: &Hash) -> bool {
-        self.may_be_at(path) && self.leaf.0 == *key
-    }
-
-    pub fn order(&self, other: &Self) -> Ordering {
-        self.prefix.cmp(&other.prefix).then_with(|| self.path().cmp(&other.path()))
-    }
-
-    fn is_left_at(&self, depth: usize) -> bool {
-        match depth {
-            ..64 => self.prefix >> (63 - depth) & 1 == 0,
-            _ => bit(&self.path(), depth) == 0,
-        }
-    }
-}
-
-/// Those of a subtree's `rows` that lie in each of its halves.
-pub fn split<V: MapValue>(rows: &[Row<V>], depth: usize) -> [&[Row<V>]; 2] {
-    rows.split_at(rows.partition_point(|row| row.is_left_at(depth))).into()
-}
-
-/// The hash of the subtree that holds `rows`.
-pub fn hash_of<V: MapValue>(rows: &[Row<V>], depth: usize) -> Hash {
-    match rows {
-        [] => Hash::ZERO,
-        [row] => row.hash,
-        _ => {
-            let [left, right] = split(rows, depth).map(|half| hash_of(half, depth + 1));
-            hash_pair(Tag::MapBranch, &left, &right)
-        }
-    }
 }
 
 impl<V> Default for Link<V> {
     fn default() -> Self {
-        Self { hash: Hash::ZERO, rank: 0, node: Node::Empty }
+        Self { hash: Hash::ZERO, rank: 0, bytes: 0, node: Node::Page(Page::default()) }
     }
 }
 
-impl<V> Node<V> {
-    /// Its rows, unless it is a branch.
-    pub fn list(&self) -> Option<&[Row<V>]> {
-        match self {
-            Self::Empty => Some(&[]),
-            Self::List(rows) => Some(rows),
-            Self::Branch(_) => None,
+impl<V> Link<V> {
+    pub fn page(&self) -> Option<&Page<V>> {
+        if let Node::Page(page) = &self.node { Some(page) } else { None }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.page().is_some_and(|page| page.len() == 0)
+    }
+
+    pub fn pages(&self) -> impl Iterator<Item = &Page<V>> {
+        let (mut next, mut later) = (Some(self), Vec::new());
+        std::iter::from_fn(move || {
+            loop {
+                match &next.take().or_else(|| later.pop())?.node {
+                    Node::Branch(halves) => later.extend(halves.iter().rev()),
+                    Node::Page(page) => return Some(page),
+                }
+            }
+        })
+    }
+
+    pub fn rows(&self) -> impl Iterator<Item = Row<'_, V>> {
+        self.pages().flat_map(|page| page.rows(0..CELLS))
+    }
+
+    /// The page on the way of `path` from the root, or the branch at `depth_max`. Also its depth.
+    pub fn towards(&self, path: &Hash, depth_max: usize) -> (&Self, usize) {
+        let (mut link, mut depth) = (self, 0);
+        while let (Node::Branch(halves), true) = (&link.node, depth < depth_max) {
+            (link, depth) = (&halves[bits(path, depth, 1)], depth + 1);
         }
+        (link, depth)
+    }
+
+    /// The rows of `share`, if this is the root.
+    pub fn rows_in(&self, share: Share) -> impl Iterator<Item = Row<'_, V>> {
+        let (link, depth) = self.towards(&share.first(), share.depth());
+        let (below, first) = (share.depth() - depth, cell_of(&share.first(), depth));
+        let cells = first..first + (CELLS >> below.min(CELL_BITS));
+        let rows = link.pages().flat_map(move |page| page.rows(cells.clone()));
+        rows.filter(move |row| below <= CELL_BITS || share.has(&row.path()))
     }
 }
 
 impl<V: MapValue> Link<V> {
-    /// The subtree of `rows`, which are sorted by path and distinct.
-    pub fn build(rows: &[Row<V>], depth: usize) -> Self {
-        match rows.len() {
-            ..=LIST_ROWS_MAX => Self::of(rows.into(), None, depth),
-            _ => Self::branch(split(rows, depth).map(|half| Self::build(half, depth + 1))),
+    /// The subtree of `leaves`, which are sorted by path and distinct.
+    pub fn build(leaves: &[Leaf<'_>], depth: usize) -> Self {
+        match leaves.len() {
+            0 => Self::default(),
+            1..=PAGE_ROWS_MAX => Self::of(Page::default().with(leaves, depth).0, highest(leaves)),
+            _ => Self::branch(split(leaves, depth).map(|half| Self::build(half, depth + 1))),
         }
     }
 
-    /// The same without a copy. To be told the `rank` saves reading the rows' values.
-    fn of(rows: Arc<[Row<V>]>, rank: Option<u64>, depth: usize) -> Self {
-        match rows.len() {
-            0 => Self::default(),
-            1..=LIST_ROWS_MAX => {
-                let rank = rank.or_else(|| rows.iter().map(|row| row.leaf.1.rank()).max());
-                Self {
-                    hash: hash_of(&rows, depth),
-                    rank: rank.unwrap_or(0),
-                    node: Node::List(rows),
-                }
-            }
-            _ => Self::build(&rows, depth),
-        }
+    fn of(page: Page<V>, rank: u64) -> Self {
+        let hash = if V::IS_HASHED { hash_of_cells(&page.cells()) } else { Hash::ZERO };
+        let bytes = if page.len() > 0 { ARC_BYTES + page.bytes().len() as u64 } else { 0 };
+        Self { hash, rank, bytes, node: Node::Page(page) }
     }
 
     fn branch(halves: [Self; 2]) -> Self {
-        let (hash, rank) = Self::summary(&halves);
-        Self { hash, rank, node: Node::Branch(Arc::new(halves)) }
+        let (hash, rank, bytes) = Self::summary(&halves);
+        Self { hash, rank, bytes, node: Node::Branch(Arc::new(halves)) }
     }
 
-    fn summary([left, right]: &[Self; 2]) -> (Hash, u64) {
-        (hash_pair(Tag::MapBranch, &left.hash, &right.hash), left.rank.max(right.rank))
+    pub fn summary([left, right]: &[Self; 2]) -> (Hash, u64, u64) {
+        let hash = if V::IS_HASHED { branch_hash(&left.hash, &right.hash) } else { Hash::ZERO };
+        let own_bytes = ARC_BYTES + size_of::<[Self; 2]>() as u64;
+        (hash, left.rank.max(right.rank), own_bytes + left.bytes + right.bytes)
     }
 
-    pub fn rows(&self) -> impl Iterator<Item = &Row<V>> {
-        let mut stack = vec![self];
-        let next_list = move || loop {
-            match &stack.pop()?.node {
-                Node::Branch(halves) => stack.extend(halves.iter().rev()),
-                node => return node.list(),
+    fn leaves(&self) -> Vec<Leaf<'_>> {
+        self.rows().map(|row| row.leaf()).collect()
+    }
+
+    /// Makes `edits`, which are sorted by path and distinct. Returns how many of their keys were there.
+    pub fn put(&mut self, edits: &[Leaf<'_>], depth: usize) -> u64 {
+        let (new, found) = match &mut self.node {
+            _ if edits.is_empty() => return 0,
+            Node::Page(page) if page.len() + edits.len() > PAGE_ROWS_MAX => {
+                let (leaves, found) = edited(page.rows(0..CELLS), edits);
+                (Self::build(&leaves, depth), found)
             }
-        };
-        std::iter::from_fn(next_list).flatten()
-    }
-
-    /// Puts `new` in the place of `key`. Returns whether `key` was there.
-    pub fn replace(
-        &mut self,
-        key: &PublicKey,
-        path: &Hash,
-        depth: usize,
-        new: Option<Row<V>>,
-    ) -> bool {
-        let Node::Branch(halves) = &mut self.node else {
-            let rows = self.node.list().unwrap_or_default();
-            let found = rows.iter().position(|row| row.is(key, path));
-            let (gap, rank) = match (found, &new) {
-                (Some(at), _) => (at..at + 1, None),
-                (None, Some(new)) => {
-                    let at = rows.partition_point(|row| row.order(new).is_lt());
-                    (at..at, Some(self.rank.max(new.leaf.1.rank())))
+            Node::Page(page) => {
+                let (page, found) = page.with(edits, depth);
+                let rank = match found > 0 && self.rank > 0 {
+                    true => page.rows(0..CELLS).map(|row| row.value().rank()).max().unwrap_or(0),
+                    false => self.rank.max(highest(edits)),
+                };
+                (Self::of(page, rank), found)
+            }
+            Node::Branch(halves) => {
+                let (halves, [left, right]) = (Arc::make_mut(halves), split(edits, depth));
+                let found = halves[0].put(left, depth + 1) + halves[1].put(right, depth + 1);
+                let rows = || Some(halves[0].page()?.len() + halves[1].page()?.len());
+                if found == 0 || rows().is_none_or(|rows| rows > BRANCH_ROWS_ABOVE) {
+                    (self.hash, self.rank, self.bytes) = Self::summary(halves);
+                    return found;
                 }
-                (None, None) => return false,
-            };
-            let (before, after) = (rows[..gap.start].iter(), rows[gap.end..].iter());
-            *self =
-                Self::of(before.cloned().chain(new).chain(after.cloned()).collect(), rank, depth);
-            return found.is_some();
-        };
-        let (halves, removes) = (Arc::make_mut(halves), new.is_none());
-        let found = halves[bit(path, depth)].replace(key, path, depth + 1, new);
-        match halves.each_ref().map(|half| half.node.list().filter(|_| removes)) {
-            [Some(left), Some(right)] if left.len() + right.len() <= LIST_ROWS_MAX => {
-                *self = Self::of(left.iter().chain(right).cloned().collect(), None, depth);
+                (Self::build(&self.leaves(), depth), found)
             }
-            _ => (self.hash, self.rank) = Self::summary(halves),
-        }
+        };
+        *self = new;
         found
     }
 
     /// Adds the rows of `other`, and hashes each branch that changes once. Returns how many of
     /// them took the place of a row.
     pub fn merge(&mut self, other: Self, depth: usize) -> u64 {
-        match (self.node.list(), other.node.list()) {
-            (_, Some([])) => 0,
-            (Some([]), _) => {
+        let theirs = match other.node {
+            _ if self.is_empty() => {
                 *self = other;
-                0
+                return 0;
             }
-            (Some(old), Some(new)) => {
-                let (mut rows, count) = ([new, old].concat(), old.len() + new.len());
-                sort_distinct(&mut rows);
-                *self = Self::build(&rows, depth);
-                (count - rows.len()) as u64
-            }
-            _ => {
-                let mut halves = std::mem::take(self).into_halves(depth);
-                let pairs = halves.iter_mut().zip(other.into_halves(depth));
-                let replaced = pairs.map(|(half, other)| half.merge(other, depth + 1)).sum();
-                *self = Self::branch(halves);
-                replaced
-            }
-        }
-    }
-
-    fn into_halves(self, depth: usize) -> [Self; 2] {
-        match self.node {
+            Node::Page(_) => return self.put(&other.leaves(), depth),
             Node::Branch(halves) => Arc::unwrap_or_clone(halves),
-            node => {
-                split(node.list().unwrap_or_default(), depth).map(|it| Self::build(it, depth + 1))
-            }
-        }
+        };
+        let mut halves = match std::mem::take(self) {
+            Self { node: Node::Branch(halves), .. } => Arc::unwrap_or_clone(halves),
+            page => split(&page.leaves(), depth).map(|half| Self::build(half, depth + 1)),
+        };
+        let pairs = halves.iter_mut().zip(theirs);
+        let replaced = pairs.map(|(half, other)| half.merge(other, depth + 1)).sum();
+        *self = Self::branch(halves);
+        replaced
     }
 }
 
-/// Of rows with one key, the first is kept.
-pub fn sort_distinct<V: MapValue>(rows: &mut Vec<Row<V>>) {
-    rows.sort_by(Row::order);
-    rows.dedup_by(|one, other| one.order(other).is_eq());
-}
-
-#[cfg(test)]
-mod tests {
-    use std::collections::BTreeMap;
-
-    use proptest::collection::{btree_map, vec};
-    use proptest::prelude::*;
-
-    use super::*;
-    use crate::MerkleMap;
-
-    impl MapValue for u8 {
-        fn rank(&self) -> u64 {
-            u64::from(*self)
-        }
-    }
-
-    proptest! {
-        #![proptest_config(ProptestConfig::with_cases(64))]
-        #[test]
-        fn lists_and_branches_give_the_root_of_the_plain_trie(
-            rounds in vec((btree_map(0..60_u8, 0..200_u8, 0..50), 0..3), 1..8),
-        ) {
-            let (mut map, mut model) = (MerkleMap::default(), BTreeMap::new());
-            for (rows, way) in rounds {
-                let rows = Vec::from_iter(rows.into_iter().map(|(key, it)| (PublicKey([key; 32]), it)));
-                model.extend(rows.clone());
-                match way {
-                    0 => map.merge(rows.into_iter().collect()),
-                    1 => rows.into_iter().for_each(|(key, value)| map.insert(key, value)),
-                    _ => for (key, _) in rows {
-                        map.remove(&key);
-                        model.remove(&key);
-                    },
-                }
-                let mut plain = MerkleMap::rows(model.clone());
-                sort_distinct(&mut plain);
-                prop_assert_eq!((map.root(), map.len()), (hash_of(&plain, 0), plain.len() as u64));
-                let highest = plain.iter().map(Row::pair).max_by_key(|(_, value)| **value);
-                prop_assert_eq!(map.highest(), highest);
-                for key in (0..60).map(|key| PublicKey([key; 32])) {
-                    prop_assert_eq!(map.get(&key), model.get(&key));
-                    prop_assert_eq!(map.prove(&key).value(map.root(), &key), Ok(model.get(&key).copied()));
-                }
-            }
-        }
-    }
+fn highest(leaves: &[Leaf<'_>]) -> u64 {
+    leaves.iter().map(|leaf| leaf.rank).max().unwrap_or(0)
 }

@@ -444,8 +444,7 @@ impl Authority {
             &Operation::Offers { after } => {
                 let offer = |(&circle, stream): (&StreamId, &Stream)| {
                     let (state, name) = (stream.state(), stream.state().settings.name.clone());
-                    let &Invite { expires, origin, .. } =
-                        state.live_invite(&ask.user, self.time)?;
+                    let Invite { expires, origin, .. } = state.live_invite(&ask.user, self.time)?;
                     (circle > after).then_some(Offer {
                         circle,
                         name,

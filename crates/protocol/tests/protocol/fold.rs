@@ -188,7 +188,7 @@ fn run(seed: u64) -> (Authority, StreamId, BTreeSet<(String, bool)>) {
 }
 
 fn rows<V: guildhall_protocol::MapValue>(map: &MerkleMap<V>) -> BTreeMap<PublicKey, V> {
-    map.iter().map(|(key, value)| (*key, value.clone())).collect()
+    map.iter().collect()
 }
 
 /// Replays a stream as it is served, with its purged messages withheld.

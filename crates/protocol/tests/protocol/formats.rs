@@ -134,7 +134,7 @@ fn an_upgrade_leaves_the_roster_and_the_bans_as_they_are() {
     assert!(matches!(changes[..], [RootChange::Settings(_), RootChange::Invites(_)]));
     let mut makers =
         Vec::from_iter(group.wide().state().invites.iter().map(|(key, invite)| {
-            (*key, invite.origin.map(|origin| (origin.maker, origin.position)))
+            (key, invite.origin.map(|origin| (origin.maker, origin.position)))
         }));
     makers.sort_by_key(|(_, origin)| origin.map(|(_, position)| position));
     assert_eq!(makers, [(id("invite"), Some((id("olga"), 1))), (id("by cy"), Some((id("cy"), 8)))]);

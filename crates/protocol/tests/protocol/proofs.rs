@@ -86,7 +86,7 @@ fn built(writes: &[(u8, Option<u64>)]) -> (MerkleMap<u64>, Vec<(PublicKey, u64)>
             Some(value) => map.insert(key, value),
             None => map.remove(&key),
         }
-        assert_eq!(before.get(&key), old.as_ref().map(|row| &row.1), "a clone changed");
+        assert_eq!(before.get(&key), old.as_ref().map(|row| row.1), "a clone changed");
     }
     (map, model.into_values().collect())
 }
@@ -123,7 +123,7 @@ proptest! {
 
     #[test]
     fn the_highest_row_is_the_one_that_a_scan_finds(first in writes(), second in writes()) {
-        #[derive(Clone, Debug, PartialEq, serde::Serialize)]
+        #[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
         struct Ranked(u64);
         impl guildhall_protocol::MapValue for Ranked {
             fn rank(&self) -> u64 {

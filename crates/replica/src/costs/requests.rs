@@ -107,7 +107,7 @@ fn no_entry_walks_a_map_whether_it_is_committed_or_refused() {
     rig.write(wide, [(owner(), Content::Ban { user: user(2) }), (user(3), Content::Leave)]);
     assert_eq!(ROWS_WALKED.get() - before, 0);
     let roster = rig.stream(circle).state().roster.clone();
-    let owners = roster.iter().filter(|(_, it)| it.role == Role::Owner).map(|(user, _)| *user);
+    let owners = roster.iter().filter(|(_, it)| it.role == Role::Owner).map(|(user, _)| user);
     assert_eq!(Vec::from_iter(owners), [user(4)]);
     assert_eq!(ROWS_WALKED.get() - before, roster.len());
 }

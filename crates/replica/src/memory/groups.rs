@@ -60,7 +60,7 @@ pub(super) enum Claim {
 impl Growth {
     /// `None` for a removal. Only a circle that the author is in makes a difference.
     fn of(group: &Group, Addressed { stream, entry }: &Addressed) -> Option<Self> {
-        let is_in = |user| group.circles_of(user).binary_search(stream).is_ok();
+        let is_in = |user| group.circles.has(user, stream);
         match &entry.content {
             // Any member can have circles, and ban made-up keys from them.
             Content::Ban { user } if *stream != group.id().group.stream() => {

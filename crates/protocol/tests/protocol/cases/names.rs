@@ -80,7 +80,7 @@ fn state(cases: &mut Cases) {
     let strip = |tokens: &mut MapProof<Member>| {
         for token in &mut tokens.0 {
             if let Token::Leaf(_, row) = token {
-                *row = row.stripped().unwrap();
+                row.strip();
             }
         }
     };

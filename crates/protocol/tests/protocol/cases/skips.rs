@@ -87,7 +87,7 @@ fn authors(cases: &mut Cases) {
         });
     };
     changed("Membership", "members: another name", &|row| row.profile.name = "mallory".into());
-    changed("Rows", "members: a name left out", &|row| *row = row.stripped().unwrap());
+    changed("Rows", "members: a name left out", &|row| row.strip());
 }
 
 fn pages(cases: &mut Cases) {

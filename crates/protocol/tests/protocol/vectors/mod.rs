@@ -120,7 +120,7 @@ fn maps() -> Value {
     let all = |name, tokens: &[&[Token<u64>]], valid| {
         check(name, nine.root(), MapProof(tokens.concat()), Hash::ZERO, last, valid)
     };
-    let leaves = map(2).iter().map(|(key, value)| Token::Leaf(*key, *value)).collect::<Vec<_>>();
+    let leaves = map(2).iter().map(|(key, value)| Token::Leaf(key, value)).collect::<Vec<_>>();
     let hashes: Vec<_> = map(2).iter().map(|row| hash(Tag::MapLeaf, &row)).collect();
     let swapped = MapProof(vec![Token::Branch, leaves[1].clone(), leaves[0].clone()]);
     let swapped_root = hash(Tag::MapBranch, &(hashes[1], hashes[0]));

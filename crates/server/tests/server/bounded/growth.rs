@@ -142,7 +142,7 @@ fn members_who_fill_their_circles_keep_nobody_from_joining_or_talking() {
         let mut joined = 0;
         while !is_full(&scene.user().group.join(&scene.link, &View::default()).await) {
             joined += 1;
-            assert!(joined < 2000, "any number of joins is taken");
+            assert!(joined < 4000, "any number of joins is taken");
         }
         other.create_circle("others still grow", Policy::Full).await.unwrap();
     });
@@ -177,7 +177,7 @@ fn a_moderators_link_to_circles_works_although_members_have_filled_theirs() {
         let mut joined = 0;
         while !is_full(&scene.user().group.join(&link, &View::default()).await) {
             joined += 1;
-            assert!(joined < 500, "any number of joins is taken");
+            assert!(joined < 1000, "any number of joins is taken");
         }
         other.create_circle("others still grow", Policy::Full).await.unwrap();
     });

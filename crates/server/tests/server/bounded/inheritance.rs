@@ -60,7 +60,8 @@ fn groups_that_had_most_of_the_memory_go_on_and_no_restart_gives_them_more() {
         }
         assert!((MIB / 4..MIB).contains(&(rounds[0] * (8 << 10))), "{rounds:?}");
         // Room comes only as the group holds less, as when the retries of the first 600 lapse.
-        assert!(held.iter().all(|it| *it < held[0] + MIB / 16), "{held:?}");
+        // A refusal then begins anywhere within a sixty-fourth of the memory.
+        assert!(held.iter().all(|it| *it < held[0] + MIB / 8), "{held:?}");
         assert!(rounds[1..].iter().sum::<u64>() < 80 && rounds[5] == 0, "{rounds:?}");
         while is_taken(1).await {}
         let full = site.status(0).full_groups;

@@ -260,7 +260,10 @@ fn heads_and_rows_have_the_positions_of_the_receipts() {
         assert_eq!(owner.snapshot().await.unwrap().streams()[0].head().position, position);
         let row = owner.member(stream, member.id).await.unwrap().unwrap();
         assert_eq!(row.naming.unwrap().position, position);
-        assert_eq!(owner.roster(stream).await.unwrap().members.get(&member.id), Some(&row));
+        assert_eq!(
+            owner.roster(stream).await.unwrap().members.get(&member.id).as_ref(),
+            Some(&row)
+        );
         assert_eq!(**member.group.snapshot().await.unwrap().streams()[0].member(), row);
     });
 }
