@@ -44,16 +44,24 @@ impl Clocks {
 
     /// The middle one of the clocks, given this replica's own, if it hears at least two peers itself.
     pub fn median(&self, wall: Duration) -> Option<Duration> {
-        let peers = (0..REPLICAS_MAX).filter_map(|peer| Some(self.of(peer)?.wall));
-        let mut clocks = Vec::from_iter(peers.chain([wall]));
-        clocks.sort_unstable();
-        (clocks.len() >= 3).then(|| clocks[(clocks.len() - 1) / 2])
+        self.median_at(wall, Instant::now())
+    }
+
+    fn median_at(&self, wall: Duration, now: Instant) -> Option<Duration> {
+        let (mut clocks, mut count) = ([wall; REPLICAS_MAX + 1], 1);
+        for peer in self.all(now) {
+            clocks[count] = peer.wall;
+            count += 1;
+        }
+        clocks[..count].sort_unstable();
+        (count >= 3).then(|| clocks[(count - 1) / 2])
     }
 
     /// A follower hears only its leader, so it takes the median from there.
     pub fn bounds(&self, wall: Duration) -> Option<Bounds> {
-        let peer = (0..REPLICAS_MAX).find_map(|peer| self.of(peer));
-        match self.alone.then_some(wall).or(self.median(wall)).or_else(|| peer?.median) {
+        let now = Instant::now();
+        let peer = self.all(now).next();
+        match self.alone.then_some(wall).or(self.median_at(wall, now)).or_else(|| peer?.median) {
             Some(time) => Some(Bounds { earliest: time, latest: time }),
             None => {
                 peer.map(|it| Bounds { earliest: wall.min(it.wall), latest: wall.max(it.wall) })
@@ -63,17 +71,26 @@ impl Clocks {
 
     /// How far a peer's clock is ahead of `wall`.
     pub fn offset_ms(&self, peer: usize, wall: Duration) -> Option<i64> {
-        Some((self.of(peer)?.wall.as_millis() as i64).saturating_sub(wall.as_millis() as i64))
+        Some(
+            (self.heard[peer]?.as_of(Instant::now())?.wall.as_millis() as i64)
+                .saturating_sub(wall.as_millis() as i64),
+        )
     }
 
     pub fn heard_within(&self, peer: usize, span: Duration) -> bool {
         self.heard[peer].is_some_and(|heard| heard.at.elapsed() < span)
     }
 
-    /// What a peer would say now.
-    fn of(&self, peer: usize) -> Option<Heard> {
-        let Heard { wall, median, at } = self.heard[peer]?;
-        let age = Some(at.elapsed()).filter(|age| *age < READING_LIFETIME)?;
-        Some(Heard { wall: wall + age, median: median.map(|median| median + age), at })
+    fn all(&self, now: Instant) -> impl Iterator<Item = Heard> {
+        self.heard.iter().flatten().filter_map(move |heard| heard.as_of(now))
+    }
+}
+
+impl Heard {
+    /// What the peer would say `now`.
+    fn as_of(self, now: Instant) -> Option<Self> {
+        let Self { wall, median, at } = self;
+        let age = Some(now - at).filter(|age| *age < READING_LIFETIME)?;
+        Some(Self { wall: wall + age, median: median.map(|median| median + age), at })
     }
 }
