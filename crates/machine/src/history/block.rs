@@ -7,6 +7,7 @@ use guildhall_protocol::tree::subtree;
 use guildhall_protocol::{
     Counts, GroupId, Hash, Header, Opening, Positions, Slot, Slots, StreamId, Tip, decode, tree,
 };
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::Purges;
@@ -38,6 +39,9 @@ pub struct Block {
     ids: Arc<OnceLock<Vec<Hash>>>,
     #[serde(skip)]
     layout: OnceLock<Box<Layout>>,
+    /// The last opening that was asked for, without its peaks. In a rush each screen starts just after the last.
+    #[serde(skip)]
+    last_asked: OnceLock<Arc<Mutex<Opening>>>,
 }
 
 /// What finds a block's messages.
@@ -64,17 +68,20 @@ impl Block {
             left_out: 0,
             ids: Arc::new(ids.into()),
             layout: OnceLock::new(),
+            last_asked: OnceLock::new(),
         }
     }
 
     /// A full block whose root is known, and whose ids are computed only if a reader needs them.
     pub fn with_root(opening: Opening, slots: Slots, root: Hash) -> Self {
-        Self { opening, slots, root, left_out: 0, ids: Arc::default(), layout: OnceLock::new() }
+        let (ids, layout, last_asked) = Default::default();
+        Self { opening, slots, root, left_out: 0, ids, layout, last_asked }
     }
 
     /// This block with `slots`, which begin `left_out` slots after its start.
     pub(super) fn with_slots(&self, left_out: u64, slots: Slots) -> Self {
-        Self { left_out, slots, layout: OnceLock::new(), ..self.clone() }
+        let (layout, last_asked) = Default::default();
+        Self { left_out, slots, layout, last_asked, ..self.clone() }
     }
 
     pub fn start(&self) -> u64 {
@@ -147,9 +154,17 @@ impl Block {
         let mut opening = self.opening.clone();
         if count > 0 {
             let ids = self.ids(tip.group(), tip.stream());
-            for (slot, id) in self.slots.encoded().zip(ids).take(count) {
-                opening.pass(slot, *id).expect("a stored slot decodes");
+            let bare = || Opening { peaks: Vec::new(), ..self.opening };
+            let mut last = self.last_asked.get_or_init(|| Arc::new(bare().into())).lock();
+            if last.position > position {
+                *last = bare();
             }
+            let passed = (last.position - self.start()) as usize;
+            for (slot, id) in self.slots.encoded().zip(ids).take(count).skip(passed) {
+                last.pass(slot, *id).expect("a stored slot decodes");
+            }
+            opening = Opening { peaks: opening.peaks, ..*last };
+            drop(last);
             let under = |node: tree::Node| {
                 &ids[(node.start - self.start()) as usize..(node.end() - self.start()) as usize]
             };
