@@ -143,6 +143,16 @@ impl Publisher for LocalTenure {
         })
     }
 
+    fn lacks_only_joins(&self, feed: &Feed) -> bool {
+        let view = self.shard().view();
+        let head = view.groups.get(&self.id).and_then(|group| group.streams.get(&feed.stream));
+        // No commit adds more than one member.
+        let others = |tip: &Tip| tip.size().wrapping_sub(tip.roots().members);
+        head.zip(feed.tip.lock().as_ref()).is_some_and(|(head, filled)| {
+            filled.size() == feed.end() && others(head.tip()) == others(filled)
+        })
+    }
+
     fn ending(&self) -> Option<Ending> {
         let end = || self.replica().chain_after(self.id).map_or(End::Renew, End::Moved);
         (!self.shard().view().publishes(self.id)).then(|| Ending::Group(end()))

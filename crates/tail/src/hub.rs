@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use guildhall_protocol::limits::PAGE_SLOTS_MAX;
@@ -22,6 +23,10 @@ const SHARED_SLOTS: u64 = PAGE_SLOTS_MAX as u64;
 
 /// So much of a grant's digest of offers follows from their terms. The rest also counts those that were made.
 pub(crate) const OFFER_TERMS_BYTES: usize = 24;
+
+/// Joins alone make a batch only this often. Each is signed at every replica, and a rush fills hundreds of
+/// circles at once.
+const JOINS_GATHER: Duration = Duration::from_millis(45);
 
 /// See the module. It lasts as long as anyone reads it.
 pub struct Hub {
@@ -84,7 +89,9 @@ impl Fill for Hub {
                 let feed = feed.filter(|feed| self.state.lock().is_current(feed));
                 let Some(feed) = feed else { return false };
                 feed.is_queued.store(false, Ordering::Release);
-                return publisher.fill(&feed, wakes).await;
+                let is_resting = feed.filled_at().is_some_and(|at| at.elapsed() < JOINS_GATHER);
+                return is_resting && publisher.lacks_only_joins(&feed)
+                    || publisher.fill(&feed, wakes).await;
             };
             let feeds = Vec::from_iter(self.state.lock().feeds.values().cloned());
             for feed in &feeds {

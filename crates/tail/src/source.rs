@@ -20,6 +20,11 @@ pub trait Publisher: Send + Sync + 'static {
     /// whether more is left.
     fn fill<'a>(&'a self, feed: &'a Arc<Feed>, wakes: &'a mut Wakes) -> BoxFuture<'a, bool>;
 
+    /// Whether all that `feed` lacks are joins.
+    fn lacks_only_joins(&self, _feed: &Feed) -> bool {
+        false
+    }
+
     /// Why it signs nothing beyond its present heads, if so.
     fn ending(&self) -> Option<Ending>;
 
