@@ -1,6 +1,7 @@
 //! Where work runs.
 
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use tokio::sync::oneshot;
@@ -42,6 +43,11 @@ pub trait Threads: Send + Sync + 'static {
     /// Runs a lasting task on a thread of its own. What it spawns runs on the live threads.
     fn spawn_alone(&self, task: BoxFuture<'static, ()>) -> JoinHandle<()> {
         tokio::spawn(task)
+    }
+
+    /// Ends `wait` after it is first polled. The runtime's own timers are up to two milliseconds late.
+    fn sleep_precisely(&self, wait: Duration) -> BoxFuture<'static, ()> {
+        Box::pin(async move { tokio::time::sleep(wait).await })
     }
 }
 

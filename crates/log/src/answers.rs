@@ -10,8 +10,9 @@ use guildhall_host::Response;
 use openraft::raft::{AppendEntriesRequest, AppendError, TransferLeaderRequest, VoteRequest};
 use tokio::time::{Instant, timeout};
 
-use crate::entry::count_through;
+use crate::entry::{CommandBatch, count_through};
 use crate::gate::{Report, Standing};
+use crate::next_round::Leaves;
 use crate::orders::Order;
 use crate::replica::Replica;
 use crate::timing::{HEARTBEAT, SLOW_SYNC};
@@ -86,10 +87,8 @@ async fn answer(
                 TransferLeaderRequest::new(ballot.into(), to.into(), last.map(Into::into));
             raft.handle_transfer_leader(request).await.ok()?.ok().map(|()| Answer::Done)
         }
-        Request::Propose(batch) => {
-            replica.echoes.origins.lock()[peer] = Some(batch.origin);
-            proposals::commit_as_leader(replica, batch).await.map(|()| Answer::Done)
-        }
+        Request::Propose(batch) => propose(replica, peer, batch, Leaves::AtOnce).await,
+        Request::ProposeOnBeat(batch) => propose(replica, peer, batch, Leaves::OnBeat).await,
         Request::ReadIndex { term } => {
             reads::read_index_for(replica, peer, term).await.map(Answer::ReadIndex)
         }
@@ -128,6 +127,16 @@ async fn answer(
             Some(Answer::Done)
         }
     }
+}
+
+async fn propose(
+    replica: &Replica,
+    peer: usize,
+    batch: Arc<CommandBatch>,
+    leaves: Leaves,
+) -> Option<Answer> {
+    replica.echoes.origins.lock()[peer] = Some(batch.origin);
+    proposals::commit_as_leader(replica, batch, leaves).await.map(|()| Answer::Done)
 }
 
 /// Answered even while starting, but only once all that it covers is synced. A damaged replica

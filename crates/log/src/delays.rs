@@ -46,9 +46,14 @@ impl Delays {
         self.lag() > LATENESS_FREE || self.round_trip.max(took) > ROUND_TRIP_FREE
     }
 
+    /// What a call takes with no queue in its way.
+    pub fn distance(&self) -> Duration {
+        self.quickest.unwrap_or_default()
+    }
+
     /// What a call takes now, by distance or by queues.
     pub fn round_trip(&self) -> Duration {
-        self.round_trip.max(self.quickest.unwrap_or_default())
+        self.round_trip.max(self.distance())
     }
 
     pub fn forget_round_trip(&mut self) {
@@ -61,7 +66,7 @@ impl Delays {
 
     /// How long work or packets are waiting in queues.
     pub fn lag(&self) -> Duration {
-        self.round_trip.saturating_sub(self.quickest.unwrap_or_default()).max(self.lateness)
+        self.round_trip.saturating_sub(self.distance()).max(self.lateness)
     }
 
     pub fn stretch(&self, wait: Duration) -> Duration {

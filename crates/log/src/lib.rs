@@ -12,7 +12,7 @@
 //! | Too few voters with data of their own | `loss` |
 //! | A disk that has gone back | `watermarks` |
 //! | Durable entries and votes | `wal` |
-//! | Callers' writes and reads | `proposals`, `next_round`, `rounds`, `reads` |
+//! | Callers' writes and reads | `proposals`, `next_round`, `rounds`, `reads`; under load, `beat` |
 //! | A follower's own view of what is committed | `follower_commit`, over the call of `leader_watch` |
 //! | Driving the [`Machine`] | `applier`, `orders`, `refill` |
 //! | What these share, calls to peers, and resting | `replica` |
@@ -27,6 +27,7 @@
 mod answers;
 mod applier;
 mod asking;
+mod beat;
 mod changes;
 mod clocks;
 mod config;

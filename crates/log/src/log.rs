@@ -19,6 +19,7 @@ use crate::applier::Applier;
 use crate::gate::{Report, Stage};
 use crate::history::History;
 use crate::membership::{Membership, Plan, REPLICAS_MAX};
+use crate::next_round::Leaves;
 use crate::orders::Order;
 use crate::proposals::Proposals;
 use crate::reads::{READERS_MAX, Reader};
@@ -109,8 +110,18 @@ impl<M: Machine> Log<M> {
     /// its first outcome once this replica has published it. Across a change of leader it may be
     /// applied more than once. Concurrent proposals are applied in no particular order.
     pub async fn propose(&self, command: Bytes) -> Result<M::Outcome, Unavailable> {
+        self.commit(command, Leaves::AtOnce).await
+    }
+
+    /// The same, but while the log is busy it waits a few milliseconds, to share a round with others.
+    pub async fn propose_with_others(&self, command: Bytes) -> Result<M::Outcome, Unavailable> {
+        self.commit(command, Leaves::OnBeat).await
+    }
+
+    async fn commit(&self, command: Bytes, leaves: Leaves) -> Result<M::Outcome, Unavailable> {
         self.admit()?;
-        self.0.proposals.add(command).ok_or(Unavailable)?.await.map_err(|_| Unavailable)
+        let outcome = self.0.proposals.add(&self.0.replica, command, leaves);
+        outcome.ok_or(Unavailable)?.await.map_err(|_| Unavailable)
     }
 
     /// As [`Log::propose`], but `deliver` takes the command to the replica that leads, and says whether

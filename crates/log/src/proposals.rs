@@ -1,22 +1,26 @@
 //! Gathers callers' commands into batches, and sees each batch through to this replica's machine.
 //!
 //! One batch is on its way at a time, and takes all that came during the last. So batches grow as
-//! rounds slow down under load, and nobody waits for a timer. A second batch would leave right
-//! behind the first with next to nothing in it, and cost as much.
+//! rounds slow down under load. A second batch would leave right behind the first with next to
+//! nothing in it, and cost as much. On a busy log, a batch also waits for the [beat](crate::beat).
 
 use std::collections::{BTreeMap, VecDeque};
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use guildhall_flow::CALL_LIMIT;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
+use tokio::time::Instant;
 
 use crate::entry::{CommandBatch, command_weight};
 use crate::lending::Lent;
+use crate::next_round::Leaves;
 use crate::replica::{Replica, Route, Service};
 use crate::wire::{Answer, Request};
 use crate::{fitness, timing};
@@ -34,13 +38,23 @@ pub struct Proposals<Outcome> {
     lent: AtomicU64,
     queue: Mutex<Queue<Outcome>>,
     queued: Notify,
+    /// Ends the wait for a beat.
+    hurried: Notify,
     in_flight: Mutex<BTreeMap<u64, Callers<Outcome>>>,
 }
 
 struct Queue<Outcome> {
     commands: VecDeque<(Bytes, oneshot::Sender<Outcome>)>,
     weight: usize,
+    /// It holds a command that waits for no beat.
+    is_urgent: bool,
     is_closed: bool,
+}
+
+impl<Outcome> Default for Queue<Outcome> {
+    fn default() -> Self {
+        Self { commands: VecDeque::new(), weight: 0, is_urgent: false, is_closed: false }
+    }
 }
 
 /// Those who wait for one batch. Dropping this tells them that the log is unavailable.
@@ -73,18 +87,23 @@ impl<Outcome> Drop for Flight<'_, Outcome> {
 
 impl<Outcome> Proposals<Outcome> {
     pub fn new(origin: u64) -> Self {
-        let queue = Mutex::new(Queue { commands: Default::default(), weight: 0, is_closed: false });
         Self {
             origin,
             lent: u64::MAX.into(),
-            queue,
+            queue: Mutex::default(),
             queued: Notify::new(),
+            hurried: Notify::new(),
             in_flight: Mutex::default(),
         }
     }
 
     /// Queues a command, unless it is too large or too many are waiting.
-    pub fn add(&self, command: Bytes) -> Option<oneshot::Receiver<Outcome>> {
+    pub fn add(
+        &self,
+        replica: &Replica,
+        command: Bytes,
+        leaves: Leaves,
+    ) -> Option<oneshot::Receiver<Outcome>> {
         let (sender, outcome) = oneshot::channel();
         let mut queue = self.queue.lock();
         let weight = queue.weight + command_weight(&command);
@@ -96,6 +115,13 @@ impl<Outcome> Proposals<Outcome> {
         queue.commands.push_back((command, sender));
         if queue.commands.len() == 1 {
             self.queued.notify_one();
+        }
+        if queue.commands.len() > 1 || !self.in_flight.lock().is_empty() {
+            replica.writes.note_shared();
+        }
+        if leaves == Leaves::AtOnce || weight >= BATCH_WEIGHT_MAX {
+            queue.is_urgent = true;
+            self.hurried.notify_one();
         }
         Some(outcome)
     }
@@ -138,29 +164,58 @@ impl<Outcome> Proposals<Outcome> {
     }
 
     pub fn close(&self) {
-        *self.queue.lock() = Queue { commands: Default::default(), weight: 0, is_closed: true };
+        *self.queue.lock() = Queue { is_closed: true, ..Queue::default() };
         self.abandon();
     }
 
     pub async fn run(self: Arc<Self>, replica: Arc<Replica>) {
         // A follower has applied its batch before the leader answers, so the two end apart.
-        let (mut flights, mut submissions) = (FuturesUnordered::new(), FuturesUnordered::new());
+        let (mut flight, mut submissions) = (None, FuturesUnordered::new());
         let mut sequence = 0;
         loop {
-            if flights.is_empty()
-                && let Some((batch, settled)) = self.seal(sequence)
-            {
+            let (last, replica) = (OptionFuture::from(flight.take()), &*replica);
+            let mut due = pin!(async {
+                last.await;
+                self.until_due(replica).await
+            });
+            let leaves = loop {
+                tokio::select! {
+                    biased;
+                    Some(()) = submissions.next() => {}
+                    leaves = &mut due => break leaves,
+                }
+            };
+            if let Some((batch, settled)) = self.seal(sequence) {
                 replica.echoes.keep(&batch);
-                flights.push(self.see_through(&replica, sequence, settled));
-                submissions.push(self.submit(&replica, batch));
+                flight = Some(self.see_through(replica, sequence, settled));
+                submissions.push(self.submit(replica, batch, leaves));
                 sequence += 1;
             }
-            tokio::select! {
-                biased;
-                Some(()) = submissions.next() => {}
-                Some(()) = flights.next() => {}
-                () = self.queued.notified() => {}
+        }
+    }
+
+    /// Waits until the next batch should leave. Between beats, no command wakes this thread.
+    async fn until_due(&self, replica: &Replica) -> Leaves {
+        let hurried = async || {
+            while !self.queue.lock().is_urgent {
+                self.hurried.notified().await;
             }
+        };
+        loop {
+            let leaves = match replica.next_beat(&replica.writes) {
+                Some(beat) => tokio::select! {
+                    biased;
+                    () = hurried() => Leaves::AtOnce,
+                    () = beat => Leaves::OnBeat,
+                },
+                None => Leaves::AtOnce,
+            };
+            match (self.queue.lock().commands.is_empty(), leaves) {
+                (false, _) => return leaves,
+                (true, Leaves::OnBeat) => continue,
+                (true, Leaves::AtOnce) => {}
+            }
+            self.queued.notified().await;
         }
     }
 
@@ -178,6 +233,7 @@ impl<Outcome> Proposals<Outcome> {
                 senders.push(sender);
             }
         }
+        queue.is_urgent &= !queue.commands.is_empty();
         if commands.is_empty() {
             return None;
         }
@@ -187,20 +243,24 @@ impl<Outcome> Proposals<Outcome> {
     }
 
     async fn see_through(&self, replica: &Replica, sequence: u64, settled: oneshot::Receiver<()>) {
-        let _flight = Flight { proposals: self, replica, sequence };
+        let (_flight, began) = (Flight { proposals: self, replica, sequence }, Instant::now());
         replica.while_serving(async { settled.await.ok() }).await;
+        replica.writes.note_round(began.elapsed());
     }
 
     /// Gives `batch` to each leader in turn, until one has committed it or nobody waits for it.
-    async fn submit(&self, replica: &Replica, batch: Arc<CommandBatch>) {
+    async fn submit(&self, replica: &Replica, batch: Arc<CommandBatch>, leaves: Leaves) {
         let submit = async |route: Route| {
             if !self.in_flight.lock().contains_key(&batch.sequence) {
                 return Some(());
             }
             if route.leader == replica.config.replica {
-                return commit_as_leader(replica, batch.clone()).await;
+                return commit_as_leader(replica, batch.clone(), leaves).await;
             }
-            let request = Request::Propose(batch.clone());
+            let request = match leaves {
+                Leaves::AtOnce => Request::Propose(batch.clone()),
+                Leaves::OnBeat => Request::ProposeOnBeat(batch.clone()),
+            };
             let answer = tokio::select! {
                 biased;
                 answer = replica.call(route.leader, request, CALL_LIMIT) => answer,
@@ -213,16 +273,20 @@ impl<Outcome> Proposals<Outcome> {
 }
 
 /// Waits until a callers' batch is committed, if this replica leads. It follows any loss.
-pub async fn commit_as_leader(replica: &Replica, batch: Arc<CommandBatch>) -> Option<()> {
+pub async fn commit_as_leader(
+    replica: &Replica,
+    batch: Arc<CommandBatch>,
+    leaves: Leaves,
+) -> Option<()> {
     record_loss(replica).await?;
-    replica.next_round.commit(batch).await
+    replica.next_round.commit(batch, leaves).await
 }
 
 /// The same for a batch that was lent. It also waits until this replica has applied it.
 pub async fn commit_lent(replica: &Replica, Lent { lender, batch }: Lent) -> Option<()> {
     batch.loss_term().is_none().then_some(())?;
     *replica.echoes.origins.lock().get_mut(usize::from(lender))? = Some(batch.origin);
-    commit_as_leader(replica, batch).await?;
+    commit_as_leader(replica, batch, Leaves::AtOnce).await?;
     let committed = *replica.committed.borrow();
     replica.applied.subscribe().wait_for(|count| *count >= committed).await.ok().map(drop)
 }
@@ -230,7 +294,9 @@ pub async fn commit_lent(replica: &Replica, Lent { lender, batch }: Lent) -> Opt
 /// Commits the record of a loss that still needs one. `None` unless this replica leads.
 pub async fn record_loss(replica: &Replica) -> Option<()> {
     match replica.losses.unrecorded() {
-        Some(term) => replica.next_round.commit(Arc::new(CommandBatch::of_loss(term))).await,
+        Some(term) => {
+            replica.next_round.commit(Arc::new(CommandBatch::of_loss(term)), Leaves::AtOnce).await
+        }
         None => Some(()),
     }
 }

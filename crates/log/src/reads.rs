@@ -1,14 +1,17 @@
 //! Confirms that this replica's machine is current, with one round for all who are waiting.
 
+use std::pin::pin;
 use std::sync::Arc;
 
-use futures::StreamExt;
+use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use guildhall_flow::CALL_LIMIT;
 use openraft::ReadPolicy;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
+use crate::beat::Beat;
 use crate::entry::{Ballot, Position, count_through};
 use crate::replica::{Replica, Route, Service};
 use crate::timing;
@@ -23,33 +26,38 @@ pub async fn run(replica: Arc<Replica>, mut queue: mpsc::Receiver<Reader>) {
     let replica = &*replica;
     // One round runs at a time, for those who came before it began. The wait for the machine that
     // follows it does not hold up the next.
-    let mut rounds = FuturesUnordered::new();
-    let mut waits = FuturesUnordered::new();
-    let mut readers = Vec::new();
+    let (beat, mut waits) = (Beat::default(), FuturesUnordered::new());
+    let (again, mut put_back) = mpsc::unbounded_channel();
     loop {
-        tokio::select! {
-            biased;
-            Some(again) = waits.next() => readers.extend(again),
-            Some(confirmed) = rounds.next() => {
-                if let Some(((route, count), readers)) = confirmed {
-                    waits.push(wake_when_applied(replica, route, count, readers));
-                }
+        let mut round = pin!(async {
+            let mut readers = Vec::new();
+            tokio::select! {
+                biased;
+                _ = put_back.recv_many(&mut readers, READERS_MAX) => {}
+                Some(reader) = queue.recv() => readers.push(reader),
             }
-            count = queue.recv_many(&mut readers, READERS_MAX), if rounds.is_empty() => {
-                if count == 0 {
-                    return;
-                }
+            OptionFuture::from(replica.next_beat(&beat)).await;
+            readers.extend(std::iter::from_fn(|| queue.try_recv().ok()).take(READERS_MAX));
+            beat.count(readers.len());
+            let ask = |route| async move { Some((route, read_index(replica, route).await?)) };
+            let began = Instant::now();
+            let asked = replica.while_serving(replica.through_leader(ask).map(Some)).await;
+            beat.note_round(began.elapsed());
+            if readers.len() > 1 || !queue.is_empty() {
+                beat.note_shared();
             }
-        }
-        if rounds.is_empty() && !readers.is_empty() {
-            let readers = std::mem::take(&mut readers);
-            let ask = move |route| async move { Some((route, read_index(replica, route).await?)) };
-            rounds.push(
-                replica.while_serving(
-                    async move { Some((replica.through_leader(ask).await, readers)) },
-                ),
-            );
-        }
+            asked.map(|(route, count)| wake_when_applied(replica, route, count, readers))
+        });
+        let wait = loop {
+            tokio::select! {
+                biased;
+                Some(readers) = waits.next() => {
+                    Vec::into_iter(readers).for_each(|reader| _ = again.send(reader));
+                }
+                wait = &mut round => break wait,
+            }
+        };
+        waits.extend(wait);
     }
 }
 

@@ -1,5 +1,6 @@
-//! The leader's side of a proposal: batches enter the log at once, in the order that they came.
+//! The leader's side of a proposal: batches enter the log in the order that they came.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use futures::StreamExt;
@@ -12,13 +13,23 @@ use crate::entry::{CommandBatch, Stamped};
 use crate::next_round::Waiting;
 use crate::replica::Replica;
 
+/// The batches of one beat wait for each other for this part of its period.
+const PATIENCE_DIVISOR: u32 = 4;
+
 pub async fn run(replica: Arc<Replica>) {
     let mut rounds = FuturesUnordered::new();
+    let patience = || {
+        let period = replica.beat_of(&replica.writes).unwrap_or_default();
+        replica.host.threads.sleep_precisely(period / PATIENCE_DIVISOR)
+    };
     loop {
-        let mut waiting = tokio::select! {
-            biased;
-            Some(()) = rounds.next() => continue,
-            waiting = replica.next_round.take() => waiting,
+        let mut next = pin!(replica.next_round.take(patience));
+        let mut waiting = loop {
+            tokio::select! {
+                biased;
+                Some(()) = rounds.next() => {}
+                waiting = &mut next => break waiting,
+            }
         };
         waiting.retain(|(_, sender)| !sender.is_closed());
         rounds.push(round(&replica, waiting));

@@ -94,6 +94,8 @@ pub enum Request {
     SwitchOn(u32),
     /// Which is the newest set that the replica can apply?
     CommandSet,
+    /// A `Propose` that has left on a beat, as other replicas' may have.
+    ProposeOnBeat(Arc<CommandBatch>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -192,7 +194,7 @@ impl Request {
                     && owns(ballot, *committed)
                     && entries.iter().try_fold(*previous, follows).is_some()
             }
-            Self::Propose(batch) => batch.loss_term().is_none(),
+            Self::Propose(batch) | Self::ProposeOnBeat(batch) => batch.loss_term().is_none(),
             Self::Plan(plan) => plan.is_sound(),
             _ => true,
         }

@@ -3,6 +3,8 @@
 use std::cell::Cell;
 use std::num::NonZero;
 use std::sync::{Arc, OnceLock};
+#[cfg(target_os = "linux")]
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -149,6 +151,30 @@ impl Threads for SystemThreads {
         thread.spawn(move || live.block_on(task)).expect("the system has no room for a thread");
         self.live.spawn(result)
     }
+
+    #[cfg(target_os = "linux")]
+    fn sleep_precisely(&self, wait: Duration) -> BoxFuture<'static, ()> {
+        Box::pin(async move {
+            // A process that is out of files still has the runtime's timers.
+            if wait.is_zero() || kernel_timer(wait).await.is_err() {
+                tokio::time::sleep(wait).await;
+            }
+        })
+    }
+}
+
+#[cfg(target_os = "linux")]
+async fn kernel_timer(wait: Duration) -> std::io::Result<()> {
+    use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags};
+    use tokio::io::{Interest, unix::AsyncFd};
+    let timer = time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
+    let it_value = wait.try_into().map_err(std::io::Error::other)?;
+    let once = Itimerspec { it_value, it_interval: <_>::default() };
+    time::timerfd_settime(&timer, TimerfdTimerFlags::empty(), &once)?;
+    // SAFETY: `timer` owns its descriptor, and nothing else can close or replace it.
+    #[allow(unsafe_code, reason = "the runtime has no safe way to watch a descriptor")]
+    let timer = unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?;
+    timer.readable().await.map(drop)
 }
 
 impl Drop for SystemThreads {

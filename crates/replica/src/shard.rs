@@ -78,6 +78,12 @@ impl Shard {
     }
 
     pub(crate) async fn propose_at_once(&self, command: &Command) -> Result<Outcome, Unavailable> {
-        self.log.propose(command.encode_from(Some(self.state.process()))).await
+        let encoded = command.encode_from(Some(self.state.process()));
+        match command {
+            Command::Write { .. } | Command::WriteWithContact { .. } => {
+                self.log.propose_with_others(encoded).await
+            }
+            _ => self.log.propose(encoded).await,
+        }
     }
 }

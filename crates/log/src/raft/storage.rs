@@ -13,7 +13,7 @@ use openraft::type_config::alias::{
 use openraft::{LogState, RaftLogReader, RaftSnapshotBuilder};
 
 use super::{SnapshotData, Types, snapshot, stored};
-use crate::entry::{Mark, count_through};
+use crate::entry::{Entry, Mark, count_through};
 use crate::orders::Order;
 use crate::replica::{Commits, Replica};
 
@@ -75,7 +75,9 @@ impl RaftLogStorage<Types> for Entries {
         if crate::planted::has(crate::planted::Fault::FailStorage) {
             return Err(io::Error::other("a planted failure"));
         }
-        let entries = entries.into_iter().map(Into::into).collect();
+        let entries = Vec::from_iter(entries.into_iter().map(Entry::from));
+        let batches = entries.iter().filter_map(Entry::stamped);
+        self.0.writes.count(batches.map(|it| it.batch.commands.len()).sum());
         crate::time_saver::save_doubts(&self.0);
         self.0.wal.append(entries, move || callback.io_completed(Ok(())));
         #[cfg(feature = "planted")]

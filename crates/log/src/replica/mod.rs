@@ -11,6 +11,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use guildhall_flow::{CALL_LIMIT, UPKEEP_PERIOD};
 use guildhall_host::Host;
 use parking_lot::Mutex;
@@ -21,6 +22,7 @@ pub use self::calls::CallError;
 pub use self::follower::Follower;
 pub use self::raft_types::{Commits, Raft, Types};
 pub use self::state::State;
+use crate::beat::{self, Beat};
 use crate::contacts::Contacts;
 use crate::delays::Delays;
 use crate::echoes::Echoes;
@@ -49,6 +51,8 @@ pub struct Replica {
     pub strangers: Mutex<Strangers>,
     pub echoes: Echoes,
     pub next_round: NextRound,
+    /// Counts the whole log's commands.
+    pub writes: Beat,
     /// Why this replica has stopped by itself.
     pub failure: watch::Sender<Option<String>>,
     /// Whether it has ever passed the gate.
@@ -158,6 +162,7 @@ impl Replica {
             losses: Losses::new(mark.loss_term),
             strangers: Mutex::default(),
             next_round: NextRound::default(),
+            writes: Beat::default(),
             echoes: Echoes::default(),
             failure: watch::Sender::new(None),
             is_called: watch::Sender::new(false),
@@ -208,6 +213,17 @@ impl Replica {
 
     pub fn service(&self) -> Service {
         *self.service.borrow()
+    }
+
+    pub fn beat_of(&self, callers: &Beat) -> Option<Duration> {
+        let distance = self.state.lock().delays.distance();
+        callers.period(distance)
+    }
+
+    /// Ends at the next beat, if `callers` keep to any.
+    pub fn next_beat(&self, callers: &Beat) -> Option<BoxFuture<'static, ()>> {
+        let wait = beat::until_next(self.host.clock.wall(), self.beat_of(callers)?);
+        Some(self.host.threads.sleep_precisely(wait))
     }
 
     pub fn commit(&self, count: u64) {

@@ -16,6 +16,8 @@ use tokio::time::{Instant, sleep};
 use crate::ledger::{LOSS, Ledger, Line, Window};
 
 pub const KEY: [u8; 32] = [7; 32];
+/// A command with this text may wait for a beat.
+pub const PATIENT: &[u8] = b"patient";
 
 thread_local! {
     /// How many requests the replicas of this test have received.
@@ -210,7 +212,11 @@ impl Cluster {
             record.next_id += 1;
             record.next_id
         };
-        let number = log.propose(Bytes::from([&id.to_le_bytes()[..], text].concat())).await?;
+        let command = Bytes::from([&id.to_le_bytes()[..], text].concat());
+        let number = match text == PATIENT {
+            true => log.propose_with_others(command).await?,
+            false => log.propose(command).await?,
+        };
         let line = window.lock().published[number];
         let mut record = self.record.lock();
         if line.0 != id || log.now() < line.1 {
