@@ -320,6 +320,11 @@ impl<M: Machine> Log<M> {
         self.0.replica.wal.longest_write(span)
     }
 
+    /// Returns once a write of entries is slow, as the last was too, or has taken a second.
+    pub async fn until_disk_lags(&self) {
+        self.0.replica.wal.lags.notified().await;
+    }
+
     /// Gives [`Self::longest_write`] something to measure, if this replica takes part in the log.
     pub fn try_disk(&self) {
         if self.0.replica.raft().is_some() {

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use futures::future::select_all;
 use guildhall_flow::WAIT_LIMIT;
 use guildhall_log::Phase;
 
@@ -35,6 +36,16 @@ impl Replica {
             self.shards.iter().for_each(|shard| shard.log.try_disk());
         }
         differs
+    }
+
+    /// Returns as soon as a log's writes lag, and a fellow's do not.
+    pub(crate) async fn until_outpaced(&self) {
+        loop {
+            select_all(self.shards.iter().map(|shard| Box::pin(shard.log.until_disk_lags()))).await;
+            if self.is_outpaced(2 * SLOW_WRITE).await {
+                return;
+            }
+        }
     }
 
     /// Whether a write of the last `span` was slow, and a fellow's were not.

@@ -23,7 +23,7 @@ use crate::{Replica, Shard};
 
 /// A disk hangs if a call outlasts this many periods.
 const HUNG_PERIODS: u32 = 2;
-/// A disk is slow if it is outpaced in this many. One write must then take as long as a hang.
+/// A disk is slow if it is outpaced in this many, or at once if its entries lag.
 const OUTPACED_PERIODS: u32 = HUNG_PERIODS + 2;
 /// A disk is found slow only while it is used. If each replica called itself fit again at once,
 /// a read that takes long at all three would be passed round for ever. So for this long it
@@ -112,16 +112,24 @@ impl Replica {
         let (mut yielded, mut looked_at) = (None, Instant::now());
         loop {
             counts.push_back(Vec::from_iter(calls().map(|it| it.count())));
-            sleep(UPKEEP_PERIOD).await;
+            // Callers wait for a slow disk, so the look that takes it out does not wait for its turn.
+            let is_found = self.fitness.lock().delay().is_some();
+            let is_sudden = tokio::select! {
+                biased;
+                () = sleep(UPKEEP_PERIOD) => false,
+                () = self.until_outpaced(), if !is_found => true,
+            };
             // What is left is each look since the oldest call began, as far back as that matters.
             counts.retain(|due| calls().zip(due).any(|(it, due)| it.lacks_any_of(*due)));
             counts.drain(..counts.len().saturating_sub(2 * DOUBTED_PERIODS as usize));
+            counts.truncate(counts.len().saturating_sub(is_sudden.into()));
             self.fitness.lock().note_wait(counts.len() as u32);
             let span = std::mem::replace(&mut looked_at, Instant::now()).elapsed();
-            let is_outpaced = self.is_outpaced(span).await;
+            let is_outpaced = is_sudden || self.is_outpaced(span).await;
             let delay = {
                 let found = &mut *self.fitness.lock();
-                found.outpaced_periods = if is_outpaced { found.outpaced_periods + 1 } else { 0 };
+                let periods = if is_sudden { OUTPACED_PERIODS } else { found.outpaced_periods + 1 };
+                found.outpaced_periods = if is_outpaced { periods } else { 0 };
                 found.delay()
             };
             // An election is over by the next look.

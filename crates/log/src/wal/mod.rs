@@ -55,6 +55,8 @@ pub struct Wal {
     memberships: watch::Sender<Memberships>,
     replica: usize,
     work: Notify,
+    /// See [`crate::Log::until_disk_lags`].
+    pub lags: Notify,
     /// What showed at the start that the files are a copy.
     pub copy_sign: Option<&'static str>,
 }
@@ -172,6 +174,7 @@ impl Wal {
             memberships,
             replica: config.replica,
             work: Notify::new(),
+            lags: Notify::new(),
             copy_sign: files.copy_sign,
         });
         wal.change(|_| ());

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use guildhall_flow::{RETRY_MAX, UPKEEP_PERIOD, backoff_limit};
 use parking_lot::Mutex;
@@ -12,17 +13,20 @@ use super::format::Record;
 use super::{Change, Wal};
 use crate::entry::count_through;
 use crate::membership::Placed;
+use crate::timing::{SLOW_SYNC, STALL};
 
 const WRITE_WEIGHT_MAX: usize = 8 << 20;
 
 struct Writer {
     wal: Arc<Wal>,
     files: Arc<Mutex<Files>>,
+    /// The last append was.
+    was_slow: AtomicBool,
 }
 
 /// A log that is alone has no peer to tell it that its end is missing, so it pins when idle.
 pub async fn run(wal: Arc<Wal>, files: Files) {
-    let writer = Writer { wal, files: Arc::new(Mutex::new(files)) };
+    let writer = Writer { wal, files: Arc::new(Mutex::new(files)), was_slow: false.into() };
     writer.persist(Files::settle).await;
     let mut wants_pin = false;
     loop {
@@ -104,13 +108,28 @@ impl Writer {
         if watermarks != self.files.lock().watermarks {
             records.push(Record::Watermarks(watermarks));
         }
-        let places = self.persist(move |files| files.append(&records)).await;
+        let places = self.watch(self.persist(move |files| files.append(&records))).await;
         self.wal.change(|state| {
             for (ticket, place) in tickets.into_iter().zip(places) {
                 state.slots.written(ticket, place, state.cache_weight_max);
             }
         });
         callbacks.into_iter().for_each(|callback| callback());
+    }
+
+    /// Tells of an `append` that is slow like the one before it, or held up. One slow sync is a hiccup.
+    async fn watch<T>(&self, append: impl Future<Output = T>) -> T {
+        let (began, mut append) = (Instant::now(), std::pin::pin!(append));
+        let patience = if self.was_slow.load(Ordering::Relaxed) { SLOW_SYNC } else { STALL };
+        let written = match timeout(patience + patience / 16, &mut append).await {
+            Ok(written) => written,
+            Err(_) => {
+                self.wal.lags.notify_one();
+                append.await
+            }
+        };
+        self.was_slow.store(began.elapsed() > SLOW_SYNC, Ordering::Relaxed);
+        written
     }
 
     async fn pin(&self) {

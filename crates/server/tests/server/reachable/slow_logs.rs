@@ -68,6 +68,24 @@ fn one_slow_disk_holds_up_no_write_and_no_tail_after_a_few_seconds() {
 }
 
 #[test]
+fn a_slow_disk_yields_its_callers_about_as_soon_as_a_silent_replica_would() {
+    for (is_leader, delay_ms) in [(true, 500), (false, 500), (false, 3000)] {
+        run(async {
+            let scene = scene_with(Config { logs: 1, ..config("first", 3) }, |_| {}).await;
+            let (site, user) = (&scene.first, scene.member().await);
+            let slow = (site.leader() + usize::from(!is_leader)) % 3;
+            let write = async |turn: u64| {
+                sleep(ms(50 * turn)).await;
+                user.group.send_text(scene.stream, "hello").await.unwrap();
+            };
+            slow_down(site, slow, ms(delay_ms));
+            let yields = || site.status(slow).unfit == Some(Unfit::DiskIsSlow);
+            tokio::join!(join_all((0..30).map(write)), within(ms(1250), "it yields", yields));
+        });
+    }
+}
+
+#[test]
 fn a_slow_disk_is_found_although_writes_are_rare() {
     run(async {
         let scene = Scene::new(Policy::Full).await;

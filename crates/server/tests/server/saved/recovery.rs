@@ -260,8 +260,10 @@ fn a_replica_that_falls_seconds_behind_its_log_stops_saying_that_it_serves() {
         site.node(follower).set_disk_delay(ms(4500), ms(4500));
         let began = Instant::now();
         scene.say("slow").await;
-        within(seconds(4), "it stops serving", || !site.status(follower).serving).await;
+        // Its slow disk takes it out sooner, so the log's own word is what shows the lag.
+        within(seconds(4), "it stops serving", || !site.status(follower).logs[0].available).await;
         let took = began.elapsed();
+        assert!(!site.status(follower).serving);
         let log = &site.status(follower).logs[0];
         assert!(took >= seconds(2) && log.applied_index < log.last_index, "{took:?}: {log:?}");
         assert_eq!(log.phase, Phase::CatchingUp);
