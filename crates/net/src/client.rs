@@ -63,7 +63,7 @@ pub struct NetOptions {
     pub threads: Option<Arc<dyn Threads>>,
     /// The local address that connections come from, if the system should not choose.
     pub source_ip: Option<IpAddr>,
-    /// Whether a user offers the thin framing. Turn it off only to test or measure HTTP/2.
+    /// Whether a user or a log offers the thin framing. Turn it off only to test or measure HTTP/2.
     pub thin_framing: bool,
     /// Replaces plain TCP, and `source_ip` with it.
     pub dial: Option<Arc<dyn Dial>>,
@@ -186,8 +186,14 @@ impl Net for HttpNet {
             Expected::BytesPerSecond(rate) => (Lane::Live, of_bytes([rate as f64; 2])),
             Expected::Requests(lane, rate) => (lane, of_bytes([rate as f64, 0.0])),
         };
-        let target =
-            Target { server, address: address.into(), lane, is_replica: false, is_brief: false };
+        let target = Target {
+            server,
+            address: address.into(),
+            lane,
+            is_replica: false,
+            is_brief: false,
+            thin_route: self.0.thin_route(lane, Route::Client),
+        };
         if let Ok(link) = self.0.link(&target) {
             link.warm(load);
         }
@@ -211,7 +217,9 @@ impl Links {
         let is_server = self.dialler.options.identity.is_some();
         let is_brief =
             is_server && lane == Lane::History && matches!(route, Route::Client | Route::Server);
-        let target = Target { server, address, lane, is_replica: route.is_internal(), is_brief };
+        let thin_route = self.thin_route(lane, route);
+        let target =
+            Target { server, address, lane, is_replica: route.is_internal(), is_brief, thin_route };
         let is_pooled = matches!(route, Route::Trunk | Route::Server);
         let (began, mut retried) = (Instant::now(), false);
         let (response, open, link, was_queued, early) = loop {
@@ -236,7 +244,7 @@ impl Links {
             let name = early.as_ref().map_or(HeaderValue::from_static("0"), |it| it.name.clone());
             let pieces = is_pooled.then_some((PIECES, name));
             let sent = match open.sender().await {
-                Ok(Sender::Thin(_)) if route != Route::Client => {
+                Ok(Sender::Thin(_)) if Some(route) != thin_route => {
                     return Err(refused(StatusCode::FORBIDDEN));
                 }
                 Ok(Sender::Thin(mux)) => match mux.call(body.clone()) {
@@ -292,6 +300,13 @@ impl Links {
         let count =
             move |bytes: &Bytes| _ = link.upgrade().map(|it| it.carried(answered, bytes.len()));
         Ok(reply.inspect_ok(count).boxed())
+    }
+
+    fn thin_route(&self, lane: Lane, route: Route) -> Option<Route> {
+        match self.dialler.options.identity {
+            None => Some(Route::Client),
+            Some(_) => ((lane, route) == (Lane::Log, Route::Log)).then_some(route),
+        }
     }
 
     fn load_of(&self, address: &str) -> Load {

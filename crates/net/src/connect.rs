@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use guildhall_flow::WAIT_LIMIT;
-use guildhall_host::{Lane, NetError, Random, ServerKey, Stage, SystemRandom};
+use guildhall_host::{Lane, NetError, Random, Route, ServerKey, Stage, SystemRandom};
 use guildhall_protocol::Crowd;
 use h2::client::{Connection, SendRequest};
 use rustls::ClientConnection;
@@ -44,6 +44,8 @@ pub(crate) struct Target {
     pub(crate) is_replica: bool,
     /// A server is passing news to another, as it does to hundreds of homes and then to none.
     pub(crate) is_brief: bool,
+    /// It is for one route that has the thin framing: a user's, or that between logs.
+    pub(crate) thin_route: Option<Route>,
 }
 
 /// What the two ends have agreed on.
@@ -104,7 +106,8 @@ async fn open(
     let mark = crowd.map(|crowd| format!("{}.", crowd.mark(salt()))).unwrap_or_default();
     let name = [&replica, prefix, &mark, lane_name(target.lane)].concat();
     let name = ServerName::try_from(name).map_err(unreachable)?;
-    let config = Identity::calling(options.identity.as_ref(), options.thin_framing);
+    let is_thin = options.thin_framing && target.thin_route.is_some();
+    let config = Identity::calling(options.identity.as_ref(), is_thin);
     let tls = ClientConnection::new(config, name).map_err(unreachable)?;
     let (began, limit) = (Instant::now(), path.limit(least.max(opened_in * TIMEOUTS)));
     let session = shake_hands(tls, socket.as_mut(), (path, stage), limit).await?;

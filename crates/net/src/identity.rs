@@ -47,7 +47,8 @@ static ANONYMOUS: LazyLock<[Arc<ClientConfig>; 2]> =
 #[derive(Clone)]
 pub struct Identity {
     key: ServerKey,
-    calling: Arc<ClientConfig>,
+    /// By whether it offers the thin framing.
+    calling: [Arc<ClientConfig>; 2],
     serving: Arc<ServerConfig>,
 }
 
@@ -65,7 +66,7 @@ impl Identity {
         let certified = Arc::new(SingleCertAndKey::from(certified.expect(VALID)));
         Self {
             key,
-            calling: client_config(Some(certified.clone()), false),
+            calling: [false, true].map(|is_thin| client_config(Some(certified.clone()), is_thin)),
             serving: server_config(certified),
         }
     }
@@ -80,7 +81,7 @@ impl Identity {
     }
 
     pub(crate) fn calling(identity: Option<&Self>, is_thin: bool) -> Arc<ClientConfig> {
-        identity.map_or_else(|| &ANONYMOUS[usize::from(is_thin)], |it| &it.calling).clone()
+        identity.map_or_else(|| &*ANONYMOUS, |it| &it.calling)[usize::from(is_thin)].clone()
     }
 }
 

@@ -4,7 +4,7 @@
 //! the request, and a status of 200 is followed by the streamed response. A server is known by the
 //! Ed25519 key that its handshake proves; names and dates in certificates are ignored.
 //!
-//! A user's connection has a thinner framing instead, if both ends know it.
+//! A user's connection, or a log's, has a thinner framing instead, if both ends know it.
 //! Between servers, calls and the pieces of long replies are spread over a pool of connections.
 //!
 //! [`HttpNet`] makes calls, [`serve`] answers them, and [`serve_web`] answers browsers.

@@ -225,8 +225,9 @@ impl Server {
         if !matches!(claim, Claim::User(_)) && caller.is_none() {
             return Err(io::Error::other("a caller who sent a server's name proved no key"));
         }
-        if session.is_thin() && caller.is_some() {
-            return Err(io::Error::other("the thin framing is for users"));
+        let is_log = claim == Claim::Log && gate.is_replica(caller);
+        if session.is_thin() && caller.is_some() && !is_log {
+            return Err(io::Error::other("the thin framing is for users and logs"));
         }
         seat.prove(match caller {
             None => Standing::User { calls: 0 },
@@ -242,7 +243,6 @@ impl Server {
         }
         let peer = gate.peer(caller, lane, seat);
         peer.is_marked.store(matches!(claim, Claim::User(Some(_))), Relaxed);
-        let is_log = claim == Claim::Log && gate.is_replica(caller);
         if lane != Lane::History && !is_log {
             return Ok(converse(gate, peer, session, socket));
         }

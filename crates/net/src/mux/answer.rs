@@ -88,8 +88,9 @@ impl Channel {
 async fn answer(caller: Arc<(Arc<Gate>, Peer)>, channel: Channel) -> Result<(), Gone> {
     let ((gate, peer), Channel { mux, number }) = (&*caller, &channel);
     let request = stream::poll_fn(|context| channel.poll_read(context));
+    let route = if gate.is_replica(peer.key) { Route::Log } else { Route::Client };
     // Boxed, so that a response that stays open for days does not keep room for reading.
-    let admitted = Box::pin(gate.begin(peer, Route::Client, request)).await;
+    let admitted = Box::pin(gate.begin(peer, route, request)).await;
     let mut admitted = admitted.map_err(|status| {
         mux.change(|state| state.leave(*number, Reset(status.as_u16())));
         Gone

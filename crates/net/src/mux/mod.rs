@@ -1,4 +1,4 @@
-//! A thin framing for users' calls, in place of HTTP/2. `docs/spec/protocol.md` has its rules.
+//! A thin framing for users' calls and those between logs, in place of HTTP/2. `docs/spec/protocol.md` has its rules.
 //!
 //! A user's connection is mostly one quiet tail. This keeps no buffer for it while it is idle, and
 //! has no headers, settings or priorities to pay for.

@@ -91,6 +91,20 @@ async fn each_route_admits_only_its_callers() {
     assert_eq!(server.script.handled.load(SeqCst), 8);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_a_fellow_calls_the_logs_on_their_lane_and_may_send_more_than_a_window() {
+    let server = Server::start(Limits::default());
+    let call = |body: Vec<u8>| Call { lane: Lane::Log, route: Route::Log, ..server.call(body) };
+    for stranger in [user(), HttpNet::new(peer([2; 32]))] {
+        assert!(fetch(&stranger, call(vec![1])).await.is_err());
+    }
+    assert_eq!(server.script.handled.load(SeqCst), 0);
+    let fellow = HttpNet::new(peer(SEED));
+    for size in [0, 1, 17 << 20] {
+        assert_eq!(fetch(&fellow, call(vec![5; size])).await.map(|echo| echo.len()), Ok(size));
+    }
+}
+
 #[tokio::test]
 async fn a_server_calls_private_addresses_only_for_its_replicas() {
     let (server, tap) = (Server::start(Limits::default()), Tap::default());

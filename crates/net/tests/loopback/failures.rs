@@ -180,7 +180,7 @@ async fn a_connection_that_is_busy_either_way_is_not_taken_for_dead() {
     let tap = Tap(Arc::new(Traffic { pause: Duration::from_millis(10), ..Traffic::default() }));
     let net = tap.net(NetOptions { dead_after: Duration::from_millis(600), ..peer(SEED) });
     // Each direction takes over two seconds, during which a pong would wait behind data.
-    let call = Call { lane: Lane::Log, route: Route::Replica, ..server.call(vec![5; 3 << 20]) };
+    let call = Call { lane: Lane::Log, route: Route::Log, ..server.call(vec![5; 3 << 20]) };
     assert_eq!(fetch(&net, call).await.map(|echo| echo.len()), Ok(3 << 20));
 }
 
@@ -234,7 +234,7 @@ async fn a_backlog_that_a_cut_makes_is_no_sign_of_life() {
     let call = |body: Vec<u8>| Call {
         address: address.clone(),
         lane: Lane::Log,
-        route: Route::Replica,
+        route: Route::Log,
         ..server.call(body)
     };
     let net = HttpNet::new(NetOptions { dead_after: Duration::from_secs(600), ..peer(SEED) });
