@@ -62,6 +62,20 @@ pub struct Visit {
     pub requests: u32,
     pub connections: u32,
     pub bytes: u64,
+    pub steps: Steps,
+}
+
+/// How far into a [`Visit`] its client got somewhere. 0 if it never did.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Steps {
+    /// A dial was first accepted.
+    pub connected: Micros,
+    /// A server's first bytes came, which are those of its handshake.
+    pub greeted: Micros,
+    /// The last answer to a request for a tail began.
+    pub answered: Micros,
+    /// The client held a verified session. A return still has to catch up.
+    pub opened: Micros,
 }
 
 impl Visit {
@@ -74,7 +88,7 @@ impl Visit {
         began: Micros,
     ) -> Self {
         let (circles, tenure, attempts, round_trips, bytes) = Default::default();
-        let (requests, connections) = Default::default();
+        let (requests, connections, steps) = Default::default();
         let (ended, outcome) = (began, Outcome::Unfinished);
         Self {
             user,
@@ -91,6 +105,7 @@ impl Visit {
             requests,
             connections,
             bytes,
+            steps,
         }
     }
 }

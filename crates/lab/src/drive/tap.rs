@@ -2,8 +2,8 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -36,6 +36,10 @@ pub struct Seen {
     /// Told when a server says that it is busy.
     pub turned_away: Notify,
     pub settled: Settled,
+    /// The times of [`Steps`](crate::record::Steps).
+    pub connected: OnceLock<Micros>,
+    pub greeted: OnceLock<Micros>,
+    pub answered: Mutex<Option<Micros>>,
     pub requests: AtomicU32,
     pub connections: AtomicU32,
     /// What its sockets receive counts as a reader's bytes.
@@ -84,13 +88,19 @@ impl Dial for SocketTap {
     ) -> BoxFuture<'static, io::Result<Box<dyn ByteStream>>> {
         self.seen.connections.fetch_add(1, Ordering::Relaxed);
         let (world, seen) = (self.world.clone(), self.seen.clone());
+        let (caller, timed) = (seen.clone(), world.clone());
         let count = move |bytes: &[u8]| {
+            seen.greeted.get_or_init(|| world.clock.now());
             if seen.is_metered.load(Ordering::Relaxed) {
                 world.recorder.part().reader_bytes.count(world.clock.now(), bytes.len() as u64);
             }
         };
         let dialed = self.dial.dial(address, lane);
-        Box::pin(async { Ok(Box::new(InspectReader::new(dialed.await?, count)) as _) })
+        Box::pin(async move {
+            let stream = dialed.await?;
+            caller.connected.get_or_init(|| timed.clock.now());
+            Ok(Box::new(InspectReader::new(stream, count)) as _)
+        })
     }
 }
 
@@ -130,7 +140,10 @@ impl Net for Tap {
         let marks = Some(self.world.marks.clone()).filter(|_| !is_mock);
         let (seen, mut scanner, mut is_first) = (self.seen.clone(), Scanner::default(), true);
         let watch = move |chunk: &Bytes| {
-            let _lasts_as_long_as_the_reply = &tail;
+            // The call for a tail lasts as long as this does.
+            if let Some(TailCall(world, _)) = tail.as_ref().filter(|_| is_first) {
+                *seen.answered.lock() = Some(world.clock.now());
+            }
             if std::mem::take(&mut is_first)
                 && matches!(guildhall_protocol::Frame::problem(chunk), Some(Problem::Busy { .. }))
             {

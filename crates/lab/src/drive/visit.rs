@@ -14,7 +14,7 @@ use super::World;
 use super::member::{Member, Style};
 use super::watcher::{Cursors, Watcher};
 use crate::plan::{GroupNumber, Micros, PlannedReconnect, StreamNumber, UserNumber, micros};
-use crate::record::{Outcome, Purpose, Visit};
+use crate::record::{Outcome, Purpose, Steps, Visit};
 use crate::translate;
 
 /// When a client stops trying of its own accord.
@@ -72,6 +72,13 @@ impl Member {
         };
         let opened = world.patiently(scheduled, attempt).await.unwrap_or(Err(Outcome::Unfinished));
         visit.ended = world.clock.now();
+        let since = |at: Option<Micros>| at.map_or(0, |at| at - scheduled);
+        visit.steps = Steps {
+            connected: since(self.seen.connected.get().copied()),
+            greeted: since(self.seen.greeted.get().copied()),
+            answered: since(*self.seen.answered.lock()),
+            opened: since(opened.is_ok().then_some(visit.ended)),
+        };
         let counts = group.counts();
         (visit.attempts, visit.round_trips) = (counts.attempts as u32, counts.round_trips as u32);
         (visit.bytes, visit.circles) = (counts.received_bytes, circles);

@@ -54,6 +54,9 @@ pub struct Outputs {
     /// List every join here, as CSV.
     #[arg(long, value_name = "FILE")]
     pub joins: Option<PathBuf>,
+    /// List every return here, as CSV.
+    #[arg(long, value_name = "FILE")]
+    pub returns: Option<PathBuf>,
     /// List every commit here, as CSV.
     #[arg(long, value_name = "FILE")]
     pub commits: Option<PathBuf>,
@@ -110,7 +113,7 @@ pub fn merge(arguments: &MergeArguments) -> anyhow::Result<u8> {
 impl Outputs {
     /// A path that cannot be written should fail before a run, not after it.
     pub(super) fn check(&self) -> anyhow::Result<()> {
-        let paths = [&self.report, &self.plot, &self.joins, &self.commits];
+        let paths = [&self.report, &self.plot, &self.joins, &self.returns, &self.commits];
         paths.into_iter().try_for_each(|path| write_file(path, String::new))
     }
 
@@ -123,6 +126,7 @@ impl Outputs {
             let downs = outages.iter().map(|one| (one.began, one.ended.unwrap_or(plan.duration())));
             write_file(&self.plot, || report::plot(plan, record, &Vec::from_iter(downs)))?;
             write_file(&self.joins, || tables::joins(plan, record))?;
+            write_file(&self.returns, || tables::returns(plan, record))?;
             write_file(&self.commits, || tables::commits(plan, record))?;
             let _ = writeln!(out, "{}", merged.busiest);
         }

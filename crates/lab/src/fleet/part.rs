@@ -16,7 +16,7 @@ use super::watch::Outage;
 use crate::plan::{Micros, StreamNumber};
 use crate::record::{Answer, Delivery, Digest, Expect, Record, Run, Slot, StartingStream, Write};
 
-const MAGIC: &[u8] = b"guildhall-lab record 6\n";
+const MAGIC: &[u8] = b"guildhall-lab record 7\n";
 /// Entries are told apart within one stream's part of a run, for which this many bits are plenty.
 const ENTRY_MASK: u64 = (1 << 48) - 1;
 /// A receipt's id is a hash over its entry, so of a saved entry's own hash a byte is kept.

@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::ensure;
 use tokio::runtime::{Builder, Runtime};
@@ -257,6 +257,8 @@ impl Player {
         let (start, over) = (beacon.instant(shared_start), CancellationToken::new());
         part.setup = start - self.began;
         let lead_s = start.saturating_duration_since(Instant::now()).as_secs_f64();
+        let zero_s = SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs_f64() + lead_s;
+        self.progress(&format!("time zero is {zero_s:.3}"));
         self.progress(&format!("running in {lead_s:.1} s"));
         world.clock.start_at(start);
         control.spawn(keep_time(world.clone(), beacon.clone(), shared_start));

@@ -1,19 +1,34 @@
-//! Every join and commit of a run as a table, for finding out what the slow ones have in common.
+//! Every join, return and commit of a run as a table, for finding out what the slow ones have in common.
 
 use crate::plan::Plan;
-use crate::record::{Motive, Record};
+use crate::record::{Motive, Purpose, Record, Steps, Visit};
 use crate::report::samples::{self, is_timed, latency};
 
 /// CSV, in the order of arrival.
 pub fn joins(plan: &Plan, record: &Record) -> String {
-    let mut joins = samples::joins(plan, record);
-    joins.sort_by_key(|join| join.scheduled);
-    let rows = joins.into_iter().map(|join| {
-        let (home, site) = (plan.federation.home(join.user), plan.site_of(join.user));
-        let (due, took) = (join.scheduled, latency(join));
-        format!("{due},{took},{},{home},{site},{},{}\n", join.group, join.tenure, join.attempts)
+    visits(plan, samples::joins(plan, record))
+}
+
+/// The same for members who come back.
+pub fn returns(plan: &Plan, record: &Record) -> String {
+    visits(plan, record.visits.iter().filter(|one| one.purpose == Purpose::Reconnect).collect())
+}
+
+fn visits(plan: &Plan, mut visits: Vec<&Visit>) -> String {
+    const HEADING: &str = "due_us,took_us,group,home,site,tenure,attempts,dials,bytes,\
+        began_us,connected_us,greeted_us,answered_us,opened_us\n";
+    visits.sort_by_key(|visit| visit.scheduled);
+    let rows = visits.into_iter().map(|visit| {
+        let Visit { user, group, scheduled, tenure, attempts, connections, bytes, .. } = *visit;
+        let Steps { connected, greeted, answered, opened } = visit.steps;
+        let (home, site) = (plan.federation.home(user), plan.site_of(user));
+        let (took, began) = (latency(visit), visit.began - scheduled);
+        format!(
+            "{scheduled},{took},{group},{home},{site},{tenure},{attempts},{connections},{bytes},\
+            {began},{connected},{greeted},{answered},{opened}\n"
+        )
     });
-    rows.fold("due_us,took_us,group,home,site,tenure,attempts\n".into(), |all, row| all + &row)
+    rows.fold(HEADING.into(), |all, row| all + &row)
 }
 
 /// CSV of the timed commits that were saved, in the order of arrival.

@@ -140,6 +140,7 @@ pub fn run(arguments: &PacketsArguments) -> anyhow::Result<u8> {
             report: Some(out.join("report.json")),
             plot: Some(out.join("joins.svg")),
             joins: Some(out.join("joins.csv")),
+            returns: Some(out.join("returns.csv")),
             commits: Some(out.join("commits.csv")),
         },
     })
