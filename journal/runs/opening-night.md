@@ -8,3 +8,5 @@
 2. Which machine, link or thread gives way first under 2,000 joins and 10,000 returns a second, and when the provider goes dark.
 
 Both depend on the size: on the largest home's 270,000 readers, and on an authority with a thousand callers. The smallest set that plays it is about 180 machines of eight cores ([the layout](../decisions/a-lab-for-opening-night.md)).
+
+The first try was void before time zero, so a quarter of it is played next, on 56 machines. The question is the second one above, for the links: one machine has neither their loss nor their width.

@@ -1,6 +1,7 @@
 //! What a replica gives its server's fronts, and what it knows of them.
 
 use std::future::ready;
+use std::ops::Bound;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -72,6 +73,8 @@ struct Watch {
     notices: broadcast::Receiver<Notice>,
     /// For each log, the chains and accounts alone. A whole view would keep all that changes later.
     sent: Vec<View>,
+    /// The accounts in `sent` from this handle on have yet to go.
+    unsent: Option<Bound<String>>,
     card: Option<Signed<Card>>,
 }
 
@@ -79,14 +82,25 @@ impl Watch {
     fn new(replica: Arc<Replica>) -> Self {
         let views = Vec::from_iter(replica.shards.iter().map(|shard| shard.state.views()));
         let (sent, notices) = (vec![View::default(); views.len()], replica.notices.subscribe());
-        Self { replica, views, notices, sent, card: None }
+        Self { replica, views, notices, sent, unsent: Some(Bound::Unbounded), card: None }
     }
 
     async fn next(mut self) -> Option<(Vec<Update>, Self)> {
-        if self.card.is_none() {
+        if self.unsent == Some(Bound::Unbounded) {
             for shard in &self.replica.shards {
                 shard.log.confirm().await.ok()?;
             }
+            let view = self.views[0].borrow().clone();
+            let (accounts, rulings) = (view.accounts.clone(), view.rulings.clone());
+            self.sent[0] = View { accounts, rulings, ..View::default() };
+        }
+        // A frame at a time, as the front reads them: millions at once would starve the replica.
+        if let Some(from) = self.unsent.take() {
+            let view = self.sent[0].clone();
+            let listed = self.replica.host.threads.read(move || accounts_from(&view, from));
+            let (users, rest) = listed.await;
+            self.unsent = rest;
+            return Some((vec![Update::Accounts(users)], self));
         }
         loop {
             let updates = self.changes().await;
@@ -133,6 +147,14 @@ impl Watch {
         }
         updates
     }
+}
+
+/// One frame's accounts, and where the next begins.
+fn accounts_from(view: &View, from: Bound<String>) -> (Vec<PublicKey>, Option<Bound<String>>) {
+    let mut rest = view.accounts.handles().range((from, Bound::Unbounded));
+    let users = rest.by_ref().take(ACCOUNTS_MAX).map(|(_, user)| *user);
+    let users = users.filter(|user| view.check_user(*user).is_ok()).collect();
+    (users, rest.next().map(|(handle, _)| Bound::Included(handle.clone())))
 }
 
 /// No chain is ever dropped. To a front, a blocked account is none.

@@ -7,7 +7,6 @@ use anyhow::Context;
 use futures::{StreamExt, TryStreamExt, stream};
 use guildhall_client::{Client, GroupState};
 use guildhall_host::Net;
-use guildhall_protocol::limits::PAGE_SLOTS_MAX;
 use guildhall_protocol::{Chain, Content, Head, Hint, Statement, Window};
 use rand::seq::IndexedRandom;
 use rustc_hash::FxHashMap;
@@ -22,7 +21,9 @@ use crate::record::Purpose;
 use crate::scenario::Who;
 use crate::setup::HISTORY_S;
 
-const STREAMS_READ_AT_ONCE: usize = 32;
+const STREAMS_READ_AT_ONCE: usize = 64;
+/// The slots between two heads are of no use, and a far phone's link carries about 100 kB a second.
+const SLOTS_READ_AT_ONCE: u64 = 16;
 
 /// Commits of the starting history, by stream and position, each with a tenure that could have
 /// signed it as a head.
@@ -166,7 +167,7 @@ async fn read_heads(
     let owner = world.client(planned.members[0], Style::Operator, net);
     let (group, mut heads) = (owner.restore(world.current_state(planned.group)), Vec::new());
     while let Some(&start) = positions.first() {
-        let last = positions.range(..start + u64::from(PAGE_SLOTS_MAX)).last().unwrap_or(&start);
+        let last = positions.range(..start + SLOTS_READ_AT_ONCE).last().unwrap_or(&start);
         let window = Window::From { start, count: (last - start + 1).try_into()? };
         let read = world.retrying(|| group.read(world.stream_id(stream), window));
         let reading = world.patiently(world.clock.now(), read).await;

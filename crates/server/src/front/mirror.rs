@@ -79,7 +79,11 @@ impl Mirror {
             Update::Accounts(users) => {
                 self.arriving.as_mut().unwrap_or(&mut self.accounts).extend(users);
             }
-            Update::Unregistered(users) => users.iter().for_each(|it| _ = self.accounts.remove(it)),
+            Update::Unregistered(users) => {
+                for known in [&mut self.accounts].into_iter().chain(&mut self.arriving) {
+                    users.iter().for_each(|user| _ = known.remove(user));
+                }
+            }
             Update::KeyChanges(changes) => {
                 for (user, change) in changes {
                     self.key_changes.remove(&user);
