@@ -85,6 +85,11 @@ fn users_who_call_only_fronts_pass_every_gate_through_a_handoff_and_a_fronts_dea
     assert!(report["figures"]["fronts_cpu_s"].as_f64() > Some(0.0), "{report:#}");
 }
 
+#[test]
+fn light_tails_pass_every_gate_through_a_jump() {
+    passes_every_gate("tests/scenarios/jump.toml");
+}
+
 fn with_few_files(command: Command) -> Command {
     let mut shell = Command::new("sh");
     shell.args(["-c", "ulimit -n 1024 && exec \"$@\"", "sh"]);

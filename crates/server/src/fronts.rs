@@ -179,3 +179,20 @@ fn between(old: &View, new: &View, home: PublicKey) -> Vec<Update> {
     let keys = keys.chunks(ACCOUNTS_MAX / 2).map(|it| Update::KeyChanges(it.to_vec()));
     filed.chain(keys).chain(users).chain(gone).collect()
 }
+
+#[test]
+fn accounts_go_a_frame_at_a_time_and_none_is_left_out() {
+    let user = |number: usize| {
+        PublicKey(std::array::from_fn(|at| *number.to_le_bytes().get(at).unwrap_or(&0)))
+    };
+    let all = (0..=2 * ACCOUNTS_MAX).map(|it| (format!("u{it:06}"), user(it)));
+    let accounts = Arc::new(guildhall_machine::Accounts::from(imbl::OrdMap::from_iter(all)));
+    let (view, mut unsent) = (View { accounts, ..View::default() }, Some(Bound::Unbounded));
+    let frames = Vec::from_iter(std::iter::from_fn(|| {
+        let users;
+        (users, unsent) = accounts_from(&view, unsent.take()?);
+        Some(users)
+    }));
+    assert_eq!(Vec::from_iter(frames.iter().map(Vec::len)), [ACCOUNTS_MAX, ACCOUNTS_MAX, 1]);
+    assert!(frames.concat().into_iter().eq((0..=2 * ACCOUNTS_MAX).map(user)));
+}

@@ -8,6 +8,7 @@ use guildhall_client::{Error, Event, Origin, Session};
 use guildhall_judge::{Rule, translate};
 use guildhall_protocol::verify::{Commit, VerifiedSnapshot, VerifiedStream};
 use guildhall_protocol::{Class, Head, Index, Numbering, PlacedHead, StreamId};
+use itertools::Itertools;
 
 use super::delays::{Delays, stamp};
 use super::member::Member;
@@ -158,6 +159,11 @@ impl Watcher {
         match event {
             Event::Snapshot(snapshot) => self.take_snapshot(&snapshot),
             Event::Commits { stream, head, mut commits, mut notices, origin } => {
+                // A light tail brings a jump among its notices.
+                if let Some(followed) = self.streams.get_mut(&stream) {
+                    let all = commits.iter().merge_by(&notices, |a, b| a.position() < b.position());
+                    all.for_each(|commit| followed.numbering.follow(commit));
+                }
                 // The judge wants to see a removal told.
                 commits.extend(notices.pop_if(|it| it.position() == head.position));
                 self.take_commits(stream, head, &commits, origin)
@@ -312,7 +318,6 @@ impl Watcher {
         let (world, reader) = (&self.member.world, (self.member.user, self.mode));
         let Some(followed) = self.streams.get_mut(&id) else { return };
         followed.is_unread = false;
-        commits.iter().for_each(|commit| followed.numbering.follow(commit));
         let shown = commits.iter().map(|commit| (commit.position(), commit.id()));
         world.note_claims(followed.number, shown.chain([(head.position, head.id)]));
         let head = Head {

@@ -150,4 +150,14 @@ mod tests {
         mirror.apply(Update::Unregistered(vec![kept]));
         assert!(!mirror.has_account(&kept));
     }
+
+    #[test]
+    fn an_account_that_is_closed_while_a_watch_lists_them_stays_closed() {
+        let (mut mirror, closed) = (Mirror::new(1 << 30), key(1).public());
+        mirror.begin_watch();
+        mirror.apply(Update::Accounts(vec![closed]));
+        mirror.apply(Update::Unregistered(vec![closed]));
+        mirror.apply(Update::Whole { card: card(0).into(), introductions_max: 1 });
+        assert!(!mirror.has_account(&closed));
+    }
 }
