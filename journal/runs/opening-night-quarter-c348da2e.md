@@ -109,21 +109,12 @@ From `scripts/where-time-goes`. [The account of the run](opening-night.md) has t
 | From this step to the next, s | Machines | Half | 90% | Last | Which |
 | --- | --- | --- | --- | --- | --- |
 | building | 56 | 2 | 15 | 39 | node2 |
-| built
-[ | 35 | 72 | 73 | 73 | node44 |
-| copying to the standbys
-[ | 1 | 33 | 33 | 33 | node0 |
-| starting servers
-[ | 56 | 25 | 26 | 26 | node11 |
+| built | 56 | 71 | 73 | 74 | node46 |
+| starting the named servers and their witnesses | 13 | 72 | 72 | 72 | node10 |
+| copying to the standbys | 1 | 33 | 33 | 33 | node0 |
+| the standbys are whole | 1 | 0 | 0 | 0 | node0 |
+| starting servers | 56 | 7 | 7 | 8 | node40 |
+| bringing members online | 56 | 18 | 19 | 20 | node37 |
 | time zero is | 56 | 0 | 0 | 0 | node9 |
-| running in | 56 | 195 | 196 | 197 | node42 |
-| built
-           not Built yet: machines | 36 | 69 | 73 | 73 | node34 |
-| built
-           not Built yet: machine | 2 | 62 | 62 | 62 | node15 |
-| bringing members online
-[ | 22 | 19 | 19 | 20 | node39 |
-| reading the final state
-[ | 4 | 2 | 2 | 2 | node48 |
-| reading the final state | 1 | 0 | 0 | 0 | node51 |
+| running in | 56 | 195 | 197 | 198 | node41 |
 

@@ -258,6 +258,7 @@ fn starting(plan: &Plan, stream: StreamNumber) -> StartingStream {
 /// A visit that takes 20 ms.
 pub fn visit(user: UserNumber, purpose: Purpose, scheduled_s: f64, outcome: Outcome) -> Visit {
     Visit {
+        steps: <_>::default(),
         user,
         group: 0,
         purpose,
