@@ -28,6 +28,17 @@ fn exhaust(target: &Site) {
     });
 }
 
+/// A replica whose checkpoint fails says that it is unfit, and goes on while no other is better off.
+async fn start_with_no_room_for_a_checkpoint(target: &Site) {
+    join_all(target.replicas().map(|replica| target.start(replica))).await;
+    within(seconds(60), "every replica takes part", || {
+        let logs = Vec::from_iter(target.statuses().into_iter().map(|mut it| it.logs.remove(0)));
+        let last = logs.iter().map(|it| it.last_index).max();
+        logs.iter().all(|it| it.available && Some(it.applied_index) == last)
+    })
+    .await;
+}
+
 /// Starts the scene's server again on data that also has `count` circles of `elder` in format 1.
 pub async fn plant_old_circles(scene: &Scene, elder: &SecretKey, count: u8) -> Vec<StreamId> {
     let (site, chain) = (&scene.first, Chain::clone(&scene.owner.chain().unwrap()));
@@ -132,7 +143,11 @@ async fn play(seed: u64, circle_makers: usize) -> bool {
             scene.first.start_all().await;
         }
         sleep(seconds(1)).await;
-        target.start_all().await;
+        if circle_makers == 0 {
+            target.start_all().await;
+        } else {
+            start_with_no_room_for_a_checkpoint(&target).await;
+        }
         assert!(target.status(0).disk.is_full);
         within(seconds(30), "an activation", || target.status(0).groups == 1).await;
         had_only_promised
