@@ -98,6 +98,7 @@ impl LocalTenure {
         (user, admission): (PublicKey, Admission),
         request: Hash,
     ) -> Answer<Signed<Statement>> {
+        self.check_blocks(user)?;
         let claims = vec![admission.claim((self.id.group, self.id.group.stream(), user))];
         let is_signed = self.replica().signatures.all_hold(self.id.group, claims).await;
         let wide = cut.group.group_wide().filter(|_| is_signed).ok_or(Refusal::InviteInvalid);

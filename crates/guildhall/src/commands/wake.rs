@@ -44,7 +44,7 @@ impl WakeCommand {
         };
         let mut groups = Vec::<(Group, Vec<StreamId>)>::new();
         for place in &places {
-            let visit = account.visit(place).await?;
+            let visit = account.visit_any(place).await?;
             account.save()?;
             match groups.iter_mut().find(|(group, _)| group.id() == visit.group.id()) {
                 Some((_, streams)) => streams.push(visit.stream),

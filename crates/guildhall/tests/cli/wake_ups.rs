@@ -50,6 +50,11 @@ fn a_home_sends_one_empty_signed_push_to_a_listed_host_and_follows_no_redirect()
     let claims = signer.unwrap().verify_token::<NoCustomClaims>(token, None).unwrap();
     assert_eq!(claims.subject.unwrap(), "mailto:operator@example.org");
 
+    ada.ok("channel create Guild news");
+    bob.ok(&format!("wake on {} Guild/news", service.endpoint("desk")));
+    ada.ok("send Guild/news extra");
+    service.next("desk");
+
     bob.ok("accept Guild/Scouts");
     bob.ok(&format!("wake on {} Guild/Scouts", service.endpoint("tablet")));
     stop_all(&mut home, Signal::KILL);

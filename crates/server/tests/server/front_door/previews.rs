@@ -78,3 +78,15 @@ fn a_preview_is_refused_as_a_join_would_be_and_holds_no_other_setting() {
         assert_eq!(shown(&visitor, &scene.link).await, refused(Refusal::InviteInvalid));
     });
 }
+
+#[test]
+fn a_blocked_group_shows_nothing() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        scene.owner.write(scene.stream, Rule::Previewed(true).into()).await.unwrap();
+        let server = scene.first.server(0);
+        server.admin().await.unwrap().block_group("Guild", Some("why".into())).await.unwrap();
+        let preview = shown(&scene.user(), &scene.link).await;
+        assert!(matches!(preview, Err(Error::Blocked { .. })), "K2146: {preview:?}");
+    });
+}
