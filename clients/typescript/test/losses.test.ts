@@ -145,3 +145,28 @@ test("one backup is restored twice, and each device is told what it lost", { tim
   const texts = (await cluster.lines("owner", "history", "Twice")).flatMap(({ text }) => text ?? []);
   assert.deepEqual(texts, ["after the backup", "after the first loss"]);
 });
+
+test("an outbox's first message after a loss that it has not heard of lands", { timeout: 180_000 }, async (context) => {
+  const { group, session } = await new Client({ key: new SecretKey(), transport }).join(await cluster.found("Unheard"));
+  session.close();
+  context.after(() => group.outbox.close());
+  await (await cluster.backUpEmber())();
+  await group.outbox.addText("first", group.id, "after");
+  await group.outbox.landed("first");
+  assert.deepEqual(group.lost(), []);
+});
+
+test("a batch of purges is read once", { timeout: 120_000 }, async () => {
+  let calls = 0;
+  const call: Transport["call"] = (sent) => {
+    calls++;
+    return transport.call(sent);
+  };
+  const client = new Client({ key: new SecretKey(), transport: { addresses: transport.addresses, call } });
+  const group = await client.found(parseHint(cluster.frost), "Purged");
+  const { position: start } = await group.sendText(group.id, "spam");
+  const purge = () => group.sign(group.id, { kind: "Purge", ranges: [{ start, end: start + 1n }] });
+  const [purges, before] = [await Promise.all(Array.from({ length: 64 }, purge)), calls];
+  assert.ok((await group.submit(purges)).every((it) => typeof it === "object"));
+  assert.ok(calls - before < 32, `${calls - before} calls`);
+});

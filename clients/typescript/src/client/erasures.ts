@@ -11,9 +11,10 @@ import type { Addressed } from "../wire/entries.js";
 import type { Hash, Role } from "../wire/state.js";
 import { Scope } from "./courier/scope.js";
 import { Refused } from "./errors.js";
+import { larger } from "./progress.js";
 import { ERASED_TEXTS_MAX } from "./record/erased.js";
 import { meant } from "./record/item.js";
-import { eraseAgain, noteCommit, purges } from "./record/notes.js";
+import { eraseAgain, noteCommit } from "./record/notes.js";
 import { UNSIGNED } from "./record/rules.js";
 import type { GroupParts } from "./session.js";
 import { never, within } from "./timing.js";
@@ -121,43 +122,53 @@ export class Erasures {
     erased.add(stream, losses.numbering(stream), texts, Math.floor(time.guess()));
   }
 
-  /** Reads which messages the purges among `entries` have taken, the newest first. They are saved even if that fails. */
+  /**
+   * Reads which messages the purges among `entries` have taken, the newest first. All share one room and one time limit.
+   * They are saved even if that fails.
+   */
   async notePurged(entries: readonly Addressed[], results: readonly Result[]): Promise<void> {
-    for (const {
-      stream,
-      entry: { content },
-    } of entries.filter((_, at) => typeof results[at] === "object")) {
-      if (content.kind !== "Purge") continue;
-      const [spans, stop] = [spansOf(content.ranges).values(), new AbortController()];
-      const work = async () => {
-        for (const span of spans) {
-          for (let { end, count } = span; count > 0 && span.start < end; ) {
-            const window = { kind: "MessagesBefore", start: span.start, end, count } as const;
-            const { page } = await this.parts.reader.read(stream, window, stop.signal);
-            const taken = page.filter(
-              ({ header, position }) => header.class === "Message" && purges(content, position),
-            );
-            this.noteErased(
-              stream,
-              taken.map(({ header, position }) => [header.author, position]),
-            );
-            [end, count] = [page[0]?.position ?? 0n, count - page.length];
-          }
+    const named = entries.flatMap(({ stream, entry: { content } }, at) =>
+      content.kind === "Purge" && typeof results[at] === "object"
+        ? content.ranges.map((it) => ({ stream, ...it }))
+        : [],
+    );
+    if (named.length === 0) return;
+    const [spans, stop] = [spansOf(named).values(), new AbortController()];
+    const work = async () => {
+      for (const { stream, start, ...span } of spans) {
+        const isNamed = (at: bigint) => named.some((it) => it.stream === stream && it.start <= at && at < it.end);
+        for (let { end, count } = span; count > 0 && start < end; ) {
+          const { page } = await this.parts.reader.read(
+            stream,
+            { kind: "MessagesBefore", start, end, count },
+            stop.signal,
+          );
+          const taken = page.filter(({ header, position }) => header.class === "Message" && isNamed(position));
+          this.noteErased(
+            stream,
+            taken.map(({ header, position }) => [header.author, position]),
+          );
+          [end, count] = [page[0]?.position ?? 0n, count - page.length];
         }
-      };
-      await within(Promise.allSettled(Array.from({ length: READS_AT_ONCE }, work)), READING_MS, never());
-      stop.abort();
-    }
+      }
+    };
+    await within(Promise.allSettled(Array.from({ length: READS_AT_ONCE }, work)), READING_MS, never());
+    stop.abort();
   }
 }
 
-/** The newest first, each with how many of its messages there is room for. */
-function spansOf(ranges: readonly Range[]): (Range & { count: number })[] {
-  const spans: { start: bigint; end: bigint }[] = [];
-  for (const { start, end } of ranges) {
+type Named = Range & { readonly stream: Hash };
+
+/** Each stream's newest first, each with how many of its messages there is room for. */
+function spansOf(ranges: readonly Named[]): (Named & { count: number })[] {
+  const spans: { stream: Hash; start: bigint; end: bigint }[] = [];
+  const inOrder = [...ranges].sort(
+    (one, next) => one.stream.localeCompare(next.stream) || Number(one.start - next.start),
+  );
+  for (const { stream, start, end } of inOrder) {
     const last = spans.at(-1);
-    if (last && start - last.end < SPAN_GAP_MAX) last.end = end;
-    else spans.push({ start, end });
+    if (last?.stream === stream && start - last.end < SPAN_GAP_MAX) last.end = larger(last.end, end);
+    else spans.push({ stream, start, end });
   }
   let room = ERASED_TEXTS_MAX;
   return spans.reverse().map((span) => {

@@ -22,6 +22,8 @@ pub(super) struct Review {
     pub has_snapshot: bool,
     /// The author hashes of the writes that were searched for.
     searched: BTreeSet<Hash>,
+    /// Those of the writes that leave for the first time.
+    pub fresh: BTreeSet<Hash>,
     pub failure: Option<Error>,
 }
 

@@ -33,6 +33,7 @@ impl Courier<'_> {
         let deadline = group.time().await?.saturating_add(LIFETIME_S);
         for batch in self.batches(&review) {
             for item in batch.iter().filter(|it| !it.is_signed()) {
+                review.fresh.extend((item.signings == 0).then_some(item.author_hash));
                 let deadline = deadline.max(item.last_deadline.saturating_add(1));
                 if let Err(error) = self.sign(item, deadline, review.breaks).await {
                     review.failure = Some(error);
@@ -58,9 +59,8 @@ impl Courier<'_> {
         // Nothing may overtake it.
         let is_ready =
             |it: &Arc<Outgoing>| it.is_signed() && ready.iter().any(|own| Arc::ptr_eq(own, it));
-        let send = |batch: Vec<_>| {
-            self.send(batch.into_iter().take_while(is_ready).collect(), review.breaks)
-        };
+        let send =
+            |batch: Vec<_>| self.send(batch.into_iter().take_while(is_ready).collect(), &review);
         let sending = Vec::from_iter(self.batches(&review).into_iter().map(send));
         let sent: Vec<_> = stream::iter(sending).buffered(BATCHES_AT_ONCE).collect().await;
         self.persist().await?;
@@ -96,7 +96,7 @@ impl Courier<'_> {
     async fn send(
         &self,
         mut batch: Vec<Arc<Outgoing>>,
-        breaks: u64,
+        review: &Review,
     ) -> Result<Vec<Receipt>, Error> {
         let verdicts = loop {
             let Some(first) = batch.first() else { return Ok(Vec::new()) };
@@ -120,7 +120,7 @@ impl Courier<'_> {
         for (item, result) in batch.iter().zip(verdicts.results()) {
             match *result {
                 Ok(receipt) => receipts.push(receipt),
-                Err(refusal) => self.note_refusal(item, refusal, breaks).await?,
+                Err(refusal) => self.note_refusal(item, refusal, review).await?,
             }
         }
         Ok(receipts)
@@ -130,7 +130,7 @@ impl Courier<'_> {
         &self,
         item: &Arc<Outgoing>,
         refusal: Refusal,
-        breaks: u64,
+        review: &Review,
     ) -> Result<(), Error> {
         if refusal == Refusal::NoSuchTarget && matches!(item.meant(), Some(Content::Purge { .. })) {
             // It may span a jump that is news.
@@ -138,8 +138,17 @@ impl Courier<'_> {
         }
         match Step::after_refusal(refusal, self.is_stale(item, refusal)) {
             Step::Keep | Step::Split => {}
+            // The very call with which it left has found the loss. As for a plain write, that puts it in no doubt.
+            Step::Renew
+                if review.breaks != self.group.reader().breaks
+                    && review.fresh.contains(&item.author_hash) =>
+            {
+                let judged = self.group.with_record(|_, sight| sight.record());
+                self.change(item, |it| it.judged = judged);
+                self.group.hasten_outbox();
+            }
             Step::Renew => {
-                self.sign(item, item.deadline(), breaks).await?;
+                self.sign(item, item.deadline(), review.breaks).await?;
                 self.group.hasten_outbox();
             }
             Step::Sign => self.change(item, |it| {

@@ -6,9 +6,7 @@ use futures::future::{BoxFuture, RemoteHandle};
 use futures::{FutureExt, StreamExt, stream};
 use guildhall_protocol::limits::{PAGE_SLOTS_MAX, READS_MAX};
 use guildhall_protocol::verify::{Commit, VerifiedSnapshot, VerifiedStream};
-use guildhall_protocol::{
-    Addressed, Class, Content, Entry, Hash, Positions, Refusal, Role, StreamId, Window,
-};
+use guildhall_protocol::{Addressed, Class, Content, Entry, Hash, Refusal, Role, StreamId, Window};
 
 use crate::courier::{Courier, Scope};
 use crate::group::Knowledge;
@@ -174,25 +172,27 @@ impl Group {
         self.writes().erased.add((stream, numbering), texts, now);
     }
 
-    /// Reads which messages a purge of `ranges` has taken, the newest first. It is saved even if that fails.
-    pub(crate) fn note_purged<'a>(
-        &'a self,
-        stream: StreamId,
-        ranges: &'a [Positions],
-    ) -> BoxFuture<'a, ()> {
-        let mut spans = Vec::<Positions>::new();
-        for range in ranges {
-            match spans.last_mut() {
-                Some(last) if range.start - last.end < SPAN_GAP_MAX => last.end = range.end,
-                _ => spans.push(range.clone()),
+    /// Reads which messages the purges among `committed` have taken, the newest first. All share one
+    /// room and one time limit. They are saved even if that fails.
+    pub(crate) fn note_purged<'a>(&'a self, committed: &[&Addressed]) -> BoxFuture<'a, ()> {
+        let mut named = Vec::new();
+        for Addressed { stream, entry } in committed {
+            if let Content::Purge { ranges } = &entry.content {
+                named.extend(ranges.iter().map(|range| (*stream, range.clone())));
             }
         }
+        named.sort_by_key(|(stream, range)| (*stream, range.start));
+        let mut spans = named.clone();
+        spans.dedup_by(|(stream, range), (of, last)| {
+            let is_near = stream == of && range.start.saturating_sub(last.end) < SPAN_GAP_MAX;
+            last.end = if is_near { last.end.max(range.end) } else { last.end };
+            is_near
+        });
         let (mut room, mut reads) = (Erased::TEXTS_MAX as u64, Vec::new());
-        for range in spans.iter().rev() {
+        while let Some((stream, range)) = spans.pop().filter(|_| room > 0) {
             let count = (range.end - range.start).min(room) as u32;
             room -= u64::from(count);
-            let mut pages =
-                self.pages(stream, range.clone(), Direction::Backwards, count).of_messages();
+            let mut pages = self.pages(stream, range, Direction::Backwards, count).of_messages();
             let read = async move {
                 let mut all = Vec::new();
                 while all.len() < count as usize
@@ -200,14 +200,14 @@ impl Group {
                 {
                     all.extend(page);
                 }
-                all
+                (stream, all)
             };
             reads.push(read.boxed());
         }
         let reading = async move {
             let mut pages = stream::iter(reads).buffered(READS_MAX / 2);
-            while let Some(page) = pages.next().await {
-                let is_named = |at| ranges.iter().any(|it| it.contains(&at));
+            while let Some((stream, page)) = pages.next().await {
+                let is_named = |at| named.iter().any(|(of, it)| *of == stream && it.contains(&at));
                 let messages = page
                     .iter()
                     .filter(|it| it.header().class == Class::Message && is_named(it.position()));

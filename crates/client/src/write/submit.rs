@@ -197,10 +197,11 @@ impl Group {
         let entries = submission.0.entries;
         match result {
             Ok((verdicts, _)) => {
-                for (own, result) in entries.iter().zip(verdicts.results()) {
-                    if let (Content::Purge { ranges }, Ok(_)) = (&own.entry.content, result) {
-                        self.note_purged(own.stream, ranges).await;
-                    }
+                let is_purge = |it: &Addressed| matches!(it.entry.content, Content::Purge { .. });
+                let committed = entries.iter().zip(verdicts.results()).filter(|it| it.1.is_ok());
+                let purges = Vec::from_iter(committed.map(|it| it.0).filter(|it| is_purge(it)));
+                if !purges.is_empty() {
+                    self.note_purged(&purges).await;
                 }
                 Ok((verdicts, entries))
             }

@@ -61,7 +61,7 @@ export class Courier {
     const receipts: Receipt[] = [];
     const work = async () => {
       for (const batch of fronts)
-        await this.send(batch, review.breaks).then(
+        await this.send(batch, review).then(
           (some) => receipts.push(...some),
           (error: unknown) => review.failures.push(error),
         );
@@ -80,8 +80,10 @@ export class Courier {
     const deadline = requester.deadline();
     for (const batch of batches(scope, review)) {
       try {
-        for (const item of batch.filter((it) => !isSigned(it)))
+        for (const item of batch.filter((it) => !isSigned(it))) {
+          if (item.signings === 0) review.fresh.add(item.authorHash);
           await sign(this.parts, item, Math.max(deadline, item.lastDeadline + 1), review.breaks);
+        }
       } catch (error) {
         review.failures.push(error);
       }
@@ -92,7 +94,7 @@ export class Courier {
   }
 
   /** In one request, so that no part can fail while a later one lands. */
-  private async send(batch: readonly Item[], breaks: number): Promise<Receipt[]> {
+  private async send(batch: readonly Item[], review: Review): Promise<Receipt[]> {
     const [{ requester, reader }, [first]] = [this.parts, batch];
     if (!first) return [];
     await reader.makeRoomForReceipt(first.stream, never(), performance.now());
@@ -106,23 +108,26 @@ export class Courier {
       if (step === "Keep") throw error;
       // Nobody has signed that, so the bytes stay.
       if (step === "Fail") requester.record.change(first, { status: { kind: "OverQuota", quota: error.quota } });
-      return this.send(batch.slice(0, batch.length >> 1), breaks);
+      return this.send(batch.slice(0, batch.length >> 1), review);
     }
     for (const [at, result] of results.entries()) {
-      if (typeof result === "string") await this.noteRefusal(batch[at] as Item, result, breaks);
+      if (typeof result === "string") await this.noteRefusal(batch[at] as Item, result, review);
       else this.parts.spotChecks?.noteReceipt({ ...result, position: result.index });
     }
     await this.parts.erasures.notePurged(entries, results);
     return results.filter((result) => typeof result !== "string");
   }
 
-  private async noteRefusal(item: Item, refusal: Refusal, breaks: number): Promise<void> {
+  private async noteRefusal(item: Item, refusal: Refusal, { breaks, fresh }: Review): Promise<void> {
     // It may span a jump that is news.
     if (refusal === "NoSuchTarget" && item.addressed?.entry.content.kind === "Purge")
       await this.parts.reader.read(item.stream, newest(0), never()).catch(() => {});
     const [{ record }, step] = [this.parts.requester, afterRefusal(refusal, isStale(this.parts, item, refusal))];
     if (step === "Renew") {
-      await sign(this.parts, item, deadlineOf(item), breaks);
+      // The very call with which it left has found the loss. As for a plain write, that puts it in no doubt.
+      if (breaks !== this.parts.requester.breaks && fresh.has(item.authorHash))
+        record.change(item, this.parts.requester.fates.judging("Waiting"));
+      else await sign(this.parts, item, deadlineOf(item), breaks);
       this.parts.hastenOutbox();
     } else if (step === "Sign") {
       record.change(item, { ...unsigned(item), lastDeadline: refusal === "DeadlineTooFar" ? 0 : item.lastDeadline });

@@ -19,6 +19,8 @@ export interface Review {
   readonly hasSnapshot: boolean;
   /** The author hashes of the writes that were searched for. */
   readonly searched: Set<Hash>;
+  /** Those of the writes that leave for the first time. */
+  readonly fresh: Set<Hash>;
   readonly failures: unknown[];
 }
 
@@ -43,7 +45,13 @@ export class Reviewer {
     const { keeper, reader, directory } = this.parts;
     const hasSnapshot = scope.due().length > 0 || scope.isUnsure || [...scope.queues().values()].flat().some(hasLeft);
     if (hasSnapshot) await keeper.persist();
-    const review: Review = { breaks: directory.breaks, hasSnapshot, searched: new Set(), failures: [] };
+    const review: Review = {
+      breaks: directory.breaks,
+      hasSnapshot,
+      searched: new Set(),
+      fresh: new Set(),
+      failures: [],
+    };
     if (!hasSnapshot) return review;
     const snapshot = await reader.probe(never());
     await this.parts.erasures.readUnfollowed(snapshot);

@@ -249,3 +249,33 @@ fn a_message_in_a_lost_channel_can_be_repeated_once_that_is_back() {
         assert_eq!(texts(&history(&author, channel).await), ["lost"]);
     });
 }
+
+#[test]
+fn an_outboxs_first_message_after_a_loss_that_it_has_not_heard_of_lands() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let member = scene.member().await;
+        scene.losing(async {}).await;
+        let outbox = member.group.outbox();
+        outbox.add_text("first", scene.stream, "after").await.unwrap();
+        outbox.landed("first").await.expect("K2144");
+        assert_eq!(member.group.lost(), []);
+    });
+}
+
+#[test]
+fn a_batch_of_purges_is_read_once() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let owner = scene.device(&key_of("owner"), <_>::default());
+        let start = owner.group.send_text(scene.stream, "spam").await.unwrap().position();
+        let (purge, mut purges) =
+            (Content::Purge { ranges: std::iter::once(start..start + 1).collect() }, Vec::new());
+        for _ in 0..64 {
+            purges.push(owner.group.sign(scene.stream, purge.clone()).await.unwrap());
+        }
+        let before = owner.tap.requests().len();
+        assert!(owner.group.submit(purges).await.unwrap().results().iter().all(Result::is_ok));
+        assert!(owner.tap.requests().len() - before < 8, "K2140");
+    });
+}
