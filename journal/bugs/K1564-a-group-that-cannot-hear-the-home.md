@@ -1,6 +1,6 @@
 # K1564: an unlisted group that cannot hear the home keeps the old key
 
-**Narrowed.** A limit for a server that has not reached the home since the join, and open if it restarts before it does.
+**Fixed,** but for a stated limit: a server that has not reached the home since the join.
 
 It took two faults: the device that joined never listed the group, and the group's server was cut off from the home when the key was replaced. `key replace` succeeded, and the old key worked there until the link was back.
 
@@ -18,7 +18,15 @@ So both clients call that group as they do any listed one. They bring it the key
 
 **What no design closes.** The server has not reached the home since the join. The home and the other device have then been sent no byte about it, so they hold what they would had there been no join. To refuse that join would lock out every user of a dead home.
 
-**Open.** What waits to be told is in one replica's memory, 4,096 joins for each home. If that replica restarts first, or more are waiting, the group is as before the fix: it needs the link at the replacement.
-Keeping them in the log would close that. The expected failure is `a_home_hears_of_a_join_although_the_authority_restarts_first`.
+**Across a restart.** What waited was at first in one replica's memory. Now the log keeps each such join, without its texts and with the home's addresses, until its leader has told the home. That outlasts a handoff too.
+A log keeps 65,536, for a week. Past that a join takes the place of an earlier one for the same home. A rescue does not bring them along.
+
+| Option, weighed on paper | Why not |
+|---|---|
+| Store a join only once a call has failed | A restart before that loses it. |
+| One mark for each group, from which a new leader reads the joins again | One dead home pins it, and each new leader would send a large group's joins again. |
+| Keep only the join's place | After a handoff the source has no stream to read it from. |
+
+Each call to a home now costs the authority a commit too, so they are 500 ms apart where they were 20. `a_home_hears_of_a_join_although_the_authority_restarts_first` was the expected failure.
 
 **Tests,** in `crates/client/tests/client/key_logs.rs`. `a_replacement_reaches_a_group_that_nobody_lists_and_that_cannot_hear_the_home` was the expected failure. It now cuts the link a second after the join, and the limit's test cuts it before.

@@ -26,6 +26,7 @@ impl Authority {
         self.replica.spawn(handoff::refetch(self.replica.clone(), shard.clone()));
         self.replica.spawn(crate::debts::pay(self.clone(), shard.clone()));
         self.replica.spawn(leases::follow_rows(self.clone(), shard.clone()));
+        self.replica.spawn(crate::key_logs::tell_homes_of_joins(self.clone(), shard.clone()));
         self.replica.spawn(watch_quorum(shard.clone()));
         let (authority, own) = (self.clone(), shard.clone());
         self.replica.spawn(async move { authority.promises.follow(own).await });

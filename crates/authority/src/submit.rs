@@ -8,7 +8,6 @@ use guildhall_protocol::{
 };
 use guildhall_replica::{Answer, Load, Retraction, check_supported, one, parts_of_text};
 
-use crate::key_logs::is_for_home;
 use crate::{ConfirmedCut, Cut, LocalTenure};
 
 /// A removal from the group also commits in each of the member's circles, so one command carries
@@ -167,11 +166,8 @@ impl LocalTenure {
             recent = self.recent().await?;
         }
         // Each entry's outcome, or else its place among `writes`.
-        let (mut known, mut writes, mut joins) = (Vec::new(), Vec::<Write>::new(), Vec::new());
+        let (mut known, mut writes) = (Vec::new(), Vec::<Write>::new());
         for (write, authentic) in checked {
-            if is_for_home(self.id.group, &write.addressed) {
-                joins.push((known.len(), write.addressed.entry.clone()));
-            }
             known.push(prejudge(&recent, &write, authentic).ok_or_else(|| {
                 let name = |it: &Write| (it.hashes.entry, it.addressed.stream);
                 writes.iter().position(|it| name(it) == name(&write)).unwrap_or_else(|| {
@@ -213,8 +209,6 @@ impl LocalTenure {
         };
         let outcomes =
             Vec::from_iter(known.into_iter().map(|it| it.unwrap_or_else(|at| written[at])));
-        joins.retain(|(at, _)| !matches!(outcomes[*at], Written::Refused(_)));
-        joins.into_iter().for_each(|(_, entry)| self.authority.report_join(&cut.group, entry));
         for (user, certificate) in &entering {
             // The entries stand. If this fails, the user's next request does it.
             _ = Box::pin(self.note_replacement(&cut, *user, certificate)).await;

@@ -31,4 +31,6 @@ pub type KeyRows = OrdMap<KeyRow, KeyValue>;
 pub enum KeyStep {
     Add(KeyRow, Option<Box<Certificate>>),
     Remove(KeyRow),
+    /// In any log: this home need no longer be told of these users' [joins](crate::UntoldJoin).
+    Told(PublicKey, Vec<(GroupId, PublicKey)>),
 }

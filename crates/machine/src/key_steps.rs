@@ -53,6 +53,7 @@ impl View {
                         self.key_rows.insert(row, KeyValue { since: self.time, certificate });
                     }
                 }
+                KeyStep::Told(home, joins) => self.forget_untold(home, joins),
                 KeyStep::Remove(row) => _ = self.key_rows.remove(&row),
             }
         }

@@ -103,6 +103,7 @@ impl View {
         let records = sequencer.group.tenure.chain.records().len();
         let joins = Joins::of(sequencer.group, &writes, sequencer.time);
         let bytes = sequencer.group.fed_bytes(&writes);
+        let for_homes = crate::untold_joins::for_homes(id.group, &writes);
         let mut writes = writes.into_iter();
         let mut written = Vec::with_capacity(writes.len());
         while writes.len() > 0 {
@@ -121,6 +122,7 @@ impl View {
             }
             self.learn(Known::from(chain), changes);
         }
+        self.keep_untold(id, for_homes, &written);
         self.note_written(id, bytes);
         Some(Outcome::Written(written))
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use guildhall_machine::TenureId;
-use guildhall_protocol::{Entry, GroupId, Hint, KeyHead, PublicKey};
+use guildhall_protocol::{Hint, KeyHead, PublicKey};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -38,8 +38,6 @@ pub struct KeyLogs {
     pub due: Mutex<BTreeSet<(TenureId, PublicKey)>>,
     /// The heads of those members. A copy may begin to serve when their home is gone.
     pub kept: Mutex<BTreeMap<PublicKey, KeyHead>>,
-    /// By home, the joins that it has not been told of. Each row has a task.
-    pub unreported: Mutex<BTreeMap<PublicKey, Vec<(GroupId, Entry)>>>,
     /// By witness and user, the number of the key that this process has left there.
     pub witnessed: Mutex<BTreeMap<(PublicKey, PublicKey), u32>>,
     /// From when on it answers for vaults, once its log has served.

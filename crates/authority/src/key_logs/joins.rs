@@ -3,96 +3,100 @@
 //!
 //! The member's own entry is the proof, or anyone could name groups that never answer.
 
-use std::collections::btree_map;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use guildhall_flow::backoff;
-use guildhall_machine::{Command, Group, KeyRow, KeyStep};
+use guildhall_host::Task;
+use guildhall_machine::{Command, KeyRow, KeyStep, UntoldJoin};
 use guildhall_protocol::limits::VAULT_NOTES_MAX;
-use guildhall_protocol::{Addressed, Entry, Gap, GroupId, Hint, Problem, PublicKey, Vault};
+use guildhall_protocol::{Entry, Gap, GroupId, Hint, Problem, PublicKey, Vault};
 use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
-use guildhall_replica::{Answer, COMMAND_BYTES, Floor, Load, bad_request};
-use tokio::time::sleep;
+use guildhall_replica::{Answer, COMMAND_BYTES, Floor, Load, Shard, bad_request};
+use tokio::time::{sleep, timeout};
 
 use crate::Authority;
 use crate::peers::Peer;
 
 const CALL_JOINS_MAX: usize = 256;
-/// That wait for one home, and for all.
-const HOME_JOINS_MAX: usize = 4096;
-const JOINS_MAX: usize = 65_536;
-/// Between two calls to one home, so that a rush shares them.
-const PAUSE: Duration = Duration::from_millis(20);
+/// Between two looks at a log's rows.
+const LOOK_PAUSE: Duration = Duration::from_millis(100);
+/// Between two calls to one home, so that a rush shares them. Each costs both servers a commit.
+const PAUSE: Duration = Duration::from_millis(500);
 const PAUSE_MAX: Duration = Duration::from_secs(10);
-/// A home that has failed so many calls in a row, for about a week, is taken for dead.
-const FAILURES_MAX: u32 = 80_000;
+/// A home that has not heard of a join for so long is taken for dead.
+const WAIT_S_MAX: u32 = 7 * 86_400;
 
-/// Whether `sent` brings a user whose key can be replaced into `group`, with a home.
-pub(crate) fn is_for_home(group: GroupId, sent: &Addressed) -> bool {
-    let Addressed { stream, entry } = sent;
-    *stream == group.stream()
-        && entry.admits() == Some(entry.author)
-        && entry.content.named_home().is_some()
-        && entry.keys().recovery.is_some()
+/// While this replica leads the log: one task for each home for which joins wait there.
+pub(crate) async fn tell_homes_of_joins(authority: Arc<Authority>, shard: Shard) {
+    let mut leads = shard.log.leads();
+    let lead = async || {
+        let (mut views, mut tasks) = (shard.state.views(), BTreeMap::<_, Task>::new());
+        loop {
+            let homes = Vec::from_iter(views.borrow_and_update().homes_to_tell());
+            tasks.retain(|_, task| !task.0.is_finished());
+            for home in homes {
+                let tell = || Task::spawn(authority.clone().tell_of_joins(shard.clone(), home));
+                tasks.entry(home).or_insert_with(tell);
+            }
+            sleep(LOOK_PAUSE).await;
+            // A task that was just ending may have missed a join.
+            let patience = if tasks.is_empty() { Duration::MAX } else { PAUSE_MAX };
+            if let Ok(Err(_)) = timeout(patience, views.changed()).await {
+                return;
+            }
+        }
+    };
+    while leads.wait_for(|leads| *leads).await.is_ok() {
+        tokio::select! {
+            biased;
+            _ = leads.wait_for(|leads| !*leads) => {}
+            () = lead() => return,
+        }
+    }
 }
 
 impl Authority {
-    /// Has the home that `entry` names told that it is committed in `group`. Nothing waits for that.
-    pub(crate) fn report_join(self: &Arc<Self>, group: &Group, entry: Entry) {
-        let Some(home) = entry.content.named_home() else { return };
-        let mut all = self.key_logs.unreported.lock();
-        if all.values().map(Vec::len).sum::<usize>() >= JOINS_MAX {
-            return;
-        }
-        let join = (group.id().group, entry);
-        match all.entry(home) {
-            btree_map::Entry::Occupied(mut joins) if joins.get().len() < HOME_JOINS_MAX => {
-                joins.get_mut().push(join);
-            }
-            btree_map::Entry::Occupied(_) => {}
-            btree_map::Entry::Vacant(place) => {
-                place.insert(vec![join]);
-                self.replica.spawn(self.clone().report_joins(home));
-            }
-        }
-    }
-
-    async fn report_joins(self: Arc<Self>, home: PublicKey) {
-        let mut failures = 0;
+    /// Returns once no join waits for `home`.
+    async fn tell_of_joins(self: Arc<Self>, shard: Shard, home: PublicKey) {
+        let mut failures = 0u32;
         loop {
-            let joins = {
-                let mut all = self.key_logs.unreported.lock();
-                if all[&home].is_empty() || failures == FAILURES_MAX {
-                    all.remove(&home);
-                    return;
-                }
-                Vec::from_iter(all[&home].iter().take(CALL_JOINS_MAX).cloned())
-            };
+            let mut joins = Vec::from_iter(shard.view().untold_joins(home).take(CALL_JOINS_MAX));
+            if joins.is_empty() {
+                return;
+            }
             let ask = async |hint| {
-                let (peer, request) =
-                    (Peer::new(&self.replica, &hint), PeerRequest::Joined(joins.clone()));
+                let sent = joins.iter().map(|it| (it.group, it.entry.clone())).collect();
+                let (peer, request) = (Peer::new(&self.replica, &hint), PeerRequest::Joined(sent));
                 matches!(self.call_peer(&peer, request).await, Some(Heard::Peer(PeerFrame::Yes)))
             };
-            if join_all(self.hints_for(home, &joins).into_iter().map(ask)).await.contains(&true) {
-                self.key_logs.unreported.lock().entry(home).or_default().drain(..joins.len());
-                failures = 0;
-                sleep(PAUSE).await;
-            } else {
-                failures += 1;
+            let is_told =
+                join_all(self.hints_for(home, &joins).into_iter().map(ask)).await.contains(&true);
+            joins.retain(|it| is_told || shard.log.now().saturating_sub(it.since) > WAIT_S_MAX);
+            let done =
+                KeyStep::Told(home, joins.iter().map(|it| (it.group, it.entry.author)).collect());
+            if joins.is_empty() || shard.propose(&Command::KeyRows(vec![done])).await.is_err() {
+                failures = failures.saturating_add(1);
                 sleep(backoff(failures, PAUSE_MAX, self.replica.host.random.below(u64::MAX))).await;
+            } else {
+                failures = 0;
+                sleep(if joins.len() < CALL_JOINS_MAX { PAUSE } else { Duration::ZERO }).await;
             }
         }
     }
 
-    /// The addresses at which the home answers, or else all that the first and the last group have.
-    fn hints_for(&self, home: PublicKey, joins: &[(GroupId, Entry)]) -> Vec<Hint> {
+    /// The addresses at which the home answers, or else all that the first and the last group have or had.
+    fn hints_for(&self, home: PublicKey, joins: &[UntoldJoin]) -> Vec<Hint> {
         let mut hints = Vec::from_iter(self.key_logs.working_hint(home));
         if hints.is_empty() {
-            for (group, _) in joins.first().into_iter().chain(joins.last()) {
+            for UntoldJoin { group, hints: first, .. } in
+                joins.first().into_iter().chain(joins.last())
+            {
                 let view = self.replica.shard(*group).view();
-                hints.extend(view.held(*group).flat_map(|it| it.homes.hints_of(home)).cloned());
+                let present = view.held(*group).flat_map(|it| it.homes.hints_of(home));
+                hints.extend(present.chain(first).cloned());
             }
             hints.sort_unstable();
             hints.dedup();

@@ -18,7 +18,7 @@ mod published;
 mod upkeep;
 mod witnessed;
 
-pub(crate) use self::joins::is_for_home;
+pub(crate) use self::joins::tell_homes_of_joins;
 pub(crate) use self::moves::tell_former_homes;
 pub(crate) use self::upkeep::keep_up;
 pub(crate) use self::witnessed::keep_leaving;

@@ -430,7 +430,6 @@ fn a_replacement_that_the_home_has_stored_and_not_confirmed_in_time_is_not_calle
 }
 
 #[test]
-#[should_panic(expected = "K1564: the old key works")]
 fn a_home_hears_of_a_join_although_the_authority_restarts_first() {
     run(async {
         let world = Federation::new(Policy::Full).await;
