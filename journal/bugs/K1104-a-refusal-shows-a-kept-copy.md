@@ -31,3 +31,8 @@ In doubt it veils: a circle of hers that a former server has and its successor l
 **What stays.** A copy of a rival branch is never veiled, since her order must overrule the chain, for which she must be shown that branch.
 
 **Tests.** The two expected failures pass. The one for a standby now names the server in its reopening, or the hidden commits would be fetched and no copy kept.
+
+## On a beaten branch
+
+**Fixed.** The branch is no secret: only whether a copy of it is kept. So the owner is shown it from the directory, which keeps beaten branches, whether the copy is veiled or erased. Her overruling order then gets `NotAllowed` in both cases, and is filed for the operator if there is a copy.
+The directory keeps only the latest few, so a server that has since filed that many more can still be told. The test is `weighing::so_does_one_whose_copy_is_of_a_beaten_branch`.

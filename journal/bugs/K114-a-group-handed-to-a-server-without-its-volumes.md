@@ -29,3 +29,9 @@ That hold ended the copy, and the owner was told that it "did not verify", with 
 **Fixed for that case.** A server that has served no group, and is shown a tick from before its own first, stores that. It then fails `status`, and refuses foundings and handoffs until `server confirm new` is repeated. The test is `saved/emptied.rs`.
 
 **Left.** It meets a witness only through a group that is offered to it. A group that is founded there first is held once a witness shows the ticks, but the server goes on taking others. With no live witness the argument holds.
+
+## After it has taken a group
+
+**Fixed.** "It has served no group" stood for "nothing here is as old as the lost tick". Each log now keeps the time of its first command, which says that directly. The test is `emptied::so_it_does_if_it_has_taken_a_group_before_it_meets_the_witness`.
+
+Until it meets a witness, a server on empty disks and a new one are the same. That is the third limit of [two of three](../decisions/two-of-three.md).

@@ -17,3 +17,19 @@
 **The limit.** A plain restart and a copy of the disks give a server with nobody to ask the same bytes. It must renew after the first, or a restart beside a dead standby would stop the group.
 
 **Tests.** The former expected failure, and `a_witness_or_a_standby_that_goes_back_is_told_so_by_its_own_witness_and_renews_nothing`, which failed first.
+
+## With no witness of its own
+
+**Fixed for an unclean start, which is what a snapshot of a running server gives.** A second reader had called the limit a price, since such a start is now known. Unless the server names a witness, the command that [records it](K1800-a-replica-that-ran-on-was-behind.md) puts its rows in doubt,
+and no round is answered before it. A witness then renews nothing until the standby has asked it again, which one that has rescued never does. A standby renews nothing until the witness has shown it no word.
+
+| Tried | What the tests showed |
+|---|---|
+| Drop the rows, as a restore does | A power cut in a rescue stopped the group for good. And after any crash of a standby or a witness, no rescue from a dead server worked without the risk, since a new row must hear that server. Eight stories failed. |
+| **Doubt only what renews** | Chosen. |
+
+**Cost.** If one of the two is dead and the other crashes, the group waits until both are back or a person takes the risk. A clean restart costs nothing, nor does a crash of a server that names a witness.
+
+**What stays is the design's second limit.** A copy of a clean stop is a plain restart. And either may forget a dismissal or a change of witness, and so let a rescue serve. Only the group's server could remind it, and a rescue after a power cut must work when that one is dead, on the same bytes.
+
+**Test.** `a_witness_or_a_standby_that_goes_back_with_no_witness_of_its_own_renews_nothing`.

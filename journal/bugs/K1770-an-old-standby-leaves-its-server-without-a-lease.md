@@ -16,3 +16,12 @@ The lookout only adds a condition to signing, and no rescue rests on it.
 **What stays.** A standby of 0.6.0 asks for nobody's word. If it rescues while the upgraded server still reaches it or the lookout, the two cannot tell each other, and the group forks until they can. That is a rescue with `--risk-fork` under another name, and the manual says so. It ends with the standby's upgrade.
 
 **Tests.** `in_each_order_of_upgrades_a_group_goes_on_and_its_server_stops_once_it_is_cut_off`, which grew from the expected failure, and `a_standby_rescues_from_no_server_of_another_release…`. `starts::a_witness_that_speaks_another_version_stops_no_group` has its standby back.
+
+## No design closes the rest
+
+The standby's code is released, and rescues on its owner's order whatever this server does. Take an upgraded server that reaches the lookout, and is cut off from the standby. In one world the standby is dead, and in the other it has rescued the group.
+The lookout cannot read what the standby says. So the server gets the same bytes in both, and either stops in both or signs in both. To stop lets a dead standby of 0.6.0 stop a group that it did not stop before the upgrade.
+
+A second wire, at the server and at the lookout, would tell it sooner where there is no such cut. It would not bind the standby to wait for that.
+
+**Expected failure.** `two_of_three::a_server_stops_once_a_standby_that_speaks_another_version_has_rescued`. Its standby is this release's, with the risk taken and its version refused.

@@ -41,3 +41,16 @@ By the third tester of stores and rescues, a model. Nothing was built.
 **It holds only while the real server is down or cut off.** A trial is usually run beside a working server. A witness that hears a restore announce itself could first call the addresses that it knows, and refuse if an unrestored process with that key answers. The witness makes that call, so equal addresses do not defeat it. So no complete fix exists, but the common case has one.
 
 **Test.** The expected failure `a_trial_restore_with_a_network_leaves_a_working_server_alone` is in `known/mistaken_words.rs`. Once the trial reopens a group, the real server stands down.
+
+## The real server's ticks
+
+**Fixed, where a witness hears the real server.** A held server asks up to 16 of its witnesses for its key's newest tick. If that is under 15 s old, it waits until it would be, and asks again. If there is a newer one, another server runs under its key.
+It then reopens nothing unless a person takes the risk, and does not date its card, so nobody is sent to it.
+
+| Option | Verdict, by reasoning |
+|---|---|
+| The witness calls the addresses that it knows | A new call for every witness, and a rule for who answers it. Ticks are there already. |
+| Refuse while the newest tick is fresh | A quick real restore would be refused, and a clock would decide. |
+| **Wait for the next tick** | Chosen. It costs up to 15 s, and only just after the old machines have stopped. A lying witness can replay only ticks that were signed. |
+
+With the real server down or unheard, the first argument stands: a trial is then a restore. The test is `saved/trials.rs`, the former expected failure.

@@ -67,3 +67,13 @@ It also left out groups with a standby, of which [K1320](K1320-a-standby-vouched
 ## Closed by jumps
 
 [Jumps](../decisions/jumps.md) give new positions after an unclean stop of all replicas, with no record of the chain and no alarm. The expected failure now passes, in `one_history/jumps.rs`, and so does the case `limits/03`.
+
+## What was left after jumps
+
+| Case | Now |
+|---|---|
+| A stream's 1,025th jump | **Fixed.** The start holds its group, and the reopening gives new positions. It had gone on with the old ones. |
+| A circle or a channel that its first entry makes again | **Fixed.** One whose entry could be from before the start jumps at once. That is every one made in the first three minutes. Only position 0 is shared, by the same entry. |
+| Saved commits on disks that all go back | No disk has them. It can only be noticed, by a witness or a member. |
+| A copy of a clean stop, with nobody to ask | The third limit of [two of three](../decisions/two-of-three.md): its bytes are those of a restart. A jump at every start would keep positions apart, and would hold each group after 1,024 restarts. |
+| A snapshot of memory | The first limit. The process resumes in the state of one that was paused, randomness included, so it does what that one does until a witness answers its next tick. |

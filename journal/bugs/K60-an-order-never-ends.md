@@ -133,3 +133,14 @@ That costs a new record, and an owner who stays to the end. The expected failure
 ## Beside two of three
 
 Leases do not touch it, since they bind only honest servers. **It is none of that design's three limits, and stays open.** The honest half, a source that is rolled back, is closed where the source names a witness, and is the third limit otherwise.
+
+## The argument, in short
+
+For a second reader. The claim is that no design keeps an absent member off a branch that two lying servers sign.
+
+1. An honest handoff must be readable by a member who reaches only its two servers, or a dead hint or an absent owner would stop the group.
+2. So the two, once they have the owner's last message, hold all that this member needs. They can keep it, and tell the owner nothing.
+3. She must then be able to go on elsewhere, or two servers hold her group for good.
+4. They now show the member the bytes of the honest world.
+
+A further signature only moves step 2, and renames step 3 from an abort to a declared loss. The member is on the same false branch, which is the stated limit of a client that hears from nobody who knows better. The honest half, a source that goes back, is closed by a witness, or is the third limit.

@@ -33,3 +33,10 @@ Any point between two commands is a whole cut, so replicas need not agree on the
 **Test.** The expected failure passes, now with a restart of the source after the burst.
 
 **Still open:** over 8 MiB between a stream's own name or topic and its purge, which no cut may owe. The expected failure is in `known/second_copies.rs`.
+
+## Names, and handoffs
+
+**Both fixed.** A stream's own name could not be owed because no loss could list it as missing. That had since been built for stopped copies, so the exception only had to go. And a handoff now carries the group's latest waypoints, up to 16,384 ends, which name streams by their ids for that.
+The tests are in `returning_standbys`.
+
+The second copy stays for a standby that lacks a second of over 8 MiB whose waypoints have been dropped, or that 0.6.0 committed. With no room for it, that standby shows its lag until it is named again. Nothing is lost.

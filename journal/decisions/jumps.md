@@ -26,7 +26,7 @@ After an unclean start, the authority commits a `Jump` before a stream's next co
 | How a purge names commits | By position, in ranges that span no hole, as after a loss. So its size and its singles need no state. | By index, with the offset as a guard. Servers would hardly change, but each client would need a read before it signs. |
 | A slot, or a mark on the next commit | A slot | A mark spares one commit, but puts changes of roots on messages in every stream, and a skip could hide one. |
 | Old streams | Any format takes a jump, since the list extends an option that all have | An upgrade first. That commit would itself take a lost position. |
-| Which starts | Those at which no fellow has run on, and some replica did not stop in good order | Every start of all. It needs no file and covers cold copies, but a nightly restart would use up the 1,024 in three years. |
+| Which starts | Those of enough voters to have lost a commit, if one did not stop in good order. [The gate finds them](../bugs/K1800-a-replica-that-ran-on-was-behind.md). | Every start of all. It needs no file and covers cold copies, but a nightly restart would use up the 1,024 in three years. |
 | How that is known | A clean stop leaves a file, which names the history's branch | A file `running`. An upgrade, a restore and confirmed copies would each have to write it. |
 | Which streams are due | Those with no commit later than the start, whose last jump does not end in the start's mark | A field in each stream, which a refill would have to carry |
 | A home's cache | It takes the jumps from each answer. A purge beyond one that it lacks drops all that it holds of the stream. | Following the slots. A gap in the batches would still need the fallback. |
@@ -41,14 +41,13 @@ A handoff makes all due jumps when it is ordered, since the target knows of none
 
 ## What it costs
 
-One commit in each stream that is written after such a start, and 16 bytes in each of its snapshots for good. Eight bytes for each receipt from then on. A first proposal after any start waits for one round of calls to the fellows, or 1 s if none has run on and one is silent. None of this was timed.
+One commit in each stream that is written after such a start, and 16 bytes in each of its snapshots for good. Eight bytes for each receipt from then on. None of this was timed.
 
 `last_heads.rs` stays. A jump keeps positions apart, but only that file stops a group while its standby still has the lost commits.
 
 ## What stays
 
 - A copy of all disks that was taken after a clean stop, and that nothing shows to be a copy. So does a snapshot of the machines' memory.
-- Two disks that go back while the third replica runs on behind them: [K1800](../bugs/K1800-a-replica-that-ran-on-was-behind.md).
 - Two reopenings that draw one loss number share the positions of their loss slots, and of any list of missing texts. Those have no receipts.
 - A command that only a minority's disk had at the snapshot may commit before the draw, at a position that the lost future gave to another.
-- A stream's 1,025th jump is not made.
+- A stream's 1,025th jump is not made. Its group is held instead.

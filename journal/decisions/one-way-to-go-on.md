@@ -7,14 +7,14 @@ A handoff's target took a group from its source with nobody's word.
 
 ## The rule
 
-`crates/tenure/src/loss.rs` takes what the server is to the group and five facts, and gives the next step: ask, fence, store, show, begin or refuse. One loop carries them out for every command. The search lets all facts change between any two steps.
+`crates/tenure/src/loss.rs` takes what the server is to the group and five facts, and gives the next step: ask, watch, fence, store, show, begin or refuse. One loop carries them out for every command. The search lets all facts change between any two steps.
 
 | The server is | It needs, unless a person takes the risk |
 |---|---|
-| The authority | Another server's answer, and then its filing of the loss |
+| The authority | Another server's answer, [no tick of a twin](../bugs/K206-snapshots-of-two-volumes.md#the-real-servers-ticks), and then a filing of the loss |
 | The standby | [A word](two-of-three.md) |
-| A handoff's target that has seen no release | Always the risk, since nothing can stop its source |
-| An earlier server, or that of a chosen branch | Another server's answer ([K1820](../bugs/K1820-going-back-to-a-copy-stops-nobody.md)) |
+| A handoff's target that has seen no release, or [an earlier server](../bugs/K1820-going-back-to-a-copy-stops-nobody.md) | Always the risk, since nothing can stop the present one |
+| That of the branch which a settlement keeps | Another server's answer |
 
 An order that takes a group from another server now lives only in its call, unless it settles a dispute or is for a [veiled copy](../bugs/K1104-a-refusal-shows-a-kept-copy.md). The owner has `--risk-fork` herself, and the operator has the rescue that she has signed ahead. So an operator has two commands: `server confirm`, on the server's disks, clocks and silent witnesses, and `server reopen`, which declares a loss.
 

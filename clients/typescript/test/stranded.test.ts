@@ -185,7 +185,7 @@ describe("each on servers of its own", { concurrency: 3 }, () => {
       await (await source.backUp())();
       await hearth.start();
 
-      const tenure = await group.reopen(from);
+      const tenure = await group.reopenRiskingFork(from);
       const last = group.chain?.records.at(-1);
       assert.ok(tenure.server === from.server && last?.kind === "Loss" && last.value.order?.value.overrules);
       assert.deepEqual(await group.reopen(from), tenure);

@@ -9,8 +9,9 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use guildhall_host::Lane;
 use guildhall_machine::{Command, Known};
+use guildhall_protocol::limits::RIVALS_MAX;
 use guildhall_protocol::{
-    Chain, ChainPart, Frame, GroupId, Hash, Problem, PublicKey, Request, Tagged, VouchTree,
+    Chain, ChainPart, Contest, Frame, GroupId, Hash, Problem, PublicKey, Request, Tagged, VouchTree,
 };
 use guildhall_replica::{Answer, Load};
 use tokio::time::Instant;
@@ -50,6 +51,7 @@ impl Authority {
         group: GroupId,
         chain: Option<ChainPart>,
     ) -> Answer<Frame> {
+        let is_shown = chain.is_some();
         match chain {
             Some(chain) => drop(self.witness(group, chain, None).await?),
             None => {
@@ -59,10 +61,10 @@ impl Authority {
         }
         let filed = self.replica.filed(group).ok_or(Problem::UnknownGroup)?;
         let whole = |branch: &Known| self.replica.chain_part(branch, 0);
-        Ok(Frame::Branches {
-            chain: whole(&filed),
-            rivals: filed.rivals.iter().map(whole).collect(),
-        })
+        // A server that shows its chain may be about to number a loss, which must be above theirs too.
+        let beaten = filed.beaten.iter().filter(|_| is_shown).map(|it| it.part(0, None));
+        let rivals = filed.rivals.iter().map(whole).chain(beaten).take(RIVALS_MAX).collect();
+        Ok(Frame::Branches { chain: whole(&filed), rivals })
     }
 
     /// Has the server at `link` file `shown`, and learns and returns what it has filed of `group`, if
@@ -78,15 +80,16 @@ impl Authority {
         let Frame::Branches { chain, rivals } = self.call_home(link, lane, &request).await? else {
             return Some(None);
         };
-        let last = |part: &ChainPart| part.records.last().map(Tagged::digest);
-        let filed = last(&chain)
-            .map(|it| Filed { last: it, rivals: rivals.iter().filter_map(last).collect() });
+        let last = chain.records.last().map(Tagged::digest);
         let (ours, own) = (replica.known(group), chain.clone());
         let verify = move || {
             let verified = |part: &ChainPart| Known::from_part(ours.as_deref(), group, part);
             Some(Known { rivals: rivals.iter().filter_map(verified).collect(), ..verified(&own)? })
         };
         let Some(theirs) = replica.host.threads.read(verify).await else { return Some(None) };
+        let rivals = theirs.rivals.iter().map(|it| &it.chain);
+        let rivals = rivals.filter(|it| theirs.chain.contest(it) != Contest::Loses);
+        let filed = last.map(|last| Filed { last, rivals: rivals.map(|it| it.last()).collect() });
         replica.learn_verified(theirs);
         if replica.known(group).is_some_and(|it| it.chain.current().server == link.server()) {
             replica.hear(link.server(), group, &chain).await.ok()?;

@@ -37,6 +37,7 @@ impl Authority {
             self.replica.spawn(crate::polling::poll_witnesses(self.clone()));
             self.replica.spawn(guildhall_replica::watch_alarms(self.replica.clone()));
             self.replica.spawn(crate::runs::record_start(self.clone()));
+            self.replica.spawn(crate::twins::announce(self.clone()));
         }
     }
 
@@ -258,6 +259,9 @@ impl Authority {
                 self.tenure(tenure).keep_heads((caller, attempt), statement)?
             }
             PeerRequest::LastHeads { tenure } => self.tenure(tenure).last_heads(caller),
+            PeerRequest::Waypoints { tenure, attempt, rows } => {
+                handoff::take_waypoints(&self.tenure(tenure), caller, attempt, rows).await?
+            }
             PeerRequest::Waits { tenure, attempt, waits } => {
                 handoff::take_waits(&self.tenure(tenure), caller, attempt, waits).await?
             }

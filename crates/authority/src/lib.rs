@@ -49,6 +49,7 @@ mod start_wait;
 mod submit;
 mod summaries;
 mod trunks;
+mod twins;
 mod under_way;
 #[cfg(test)]
 mod upgrade_tests;

@@ -12,10 +12,14 @@ pub enum Reopening {
     Reopened { loss: u32, copied: Time },
     /// It has gone on at another server.
     Elsewhere { server: PublicKey },
+    /// It has left the lost server, for one that this standby has not heard of.
+    HandedOn,
     /// It has no standing order, or has a standby, so only its owner's order reopens it.
     NeedsOwner { owner: PublicKey },
     /// No other server that knows its chain has answered.
     NoAnswer,
+    /// Another server with this one's key is running.
+    Twin,
     /// Another reopening by a copy of this server outranks the one that this copy went on by.
     Objections,
     /// The copy has commits of a branch that has lost, or is of a handoff that did not happen.

@@ -56,10 +56,11 @@ pub async fn hold_if_lost(replica: &Replica, mut ticks: Vec<Signed<Tick>>) -> Op
     else {
         return Some(());
     };
-    // Nothing here is older than the lost ticks, and no group was ever served.
+    // Nothing here is older than the lost ticks, or no group was ever served.
     let has_own =
         |view: &View| view.groups.values().any(|it| !matches!(it.tenure.phase, Phase::Incoming(_)));
-    if since == 0 && !replica.shards.iter().any(|shard| has_own(&shard.view())) {
+    let all = |is_so: &dyn Fn(&View) -> bool| replica.shards.iter().all(|it| is_so(&it.view()));
+    if since == 0 && (all(&|view| view.began_after(shown)) || all(&|view| !has_own(view))) {
         first.propose(&Command::Emptied(true)).await.ok()?;
     }
     hold_all(replica, since, shown).await

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use guildhall_flow::{LEASE, UPKEEP_PERIOD};
-use guildhall_machine::{Command, Group, HomeStep};
+use guildhall_machine::{Command, FORMAT, Group, HomeStep};
 use guildhall_protocol::{GroupId, Hint, Problem};
 use guildhall_replica::{Answer, Shard};
 
@@ -18,6 +18,11 @@ use crate::{Authority, Cut, LocalTenure};
 impl Authority {
     fn has_inquired(&self, group: GroupId) -> bool {
         self.inquiries[self.replica.config.log_of(group)].has_ended()
+    }
+
+    /// Whether this start followed no clean stop. Earlier releases left no mark of one.
+    fn may_be_snapshot(&self) -> bool {
+        self.replica.opened_format == FORMAT && self.replica.shards[0].log.has_found_restart()
     }
 
     /// The witnesses of `group` that have filed its chain, and then its standby. Empty without the former.
@@ -55,7 +60,9 @@ impl Authority {
         };
         let lessors = self.lessors(group);
         // One that speaks another version can say nothing until an operator upgrades a server.
-        let frees = |hint: &&Hint| has_vouched(hint) || self.mismatches.is_within(hint, LEASE);
+        let frees = |hint: &&Hint| {
+            has_vouched(hint) || !self.may_be_snapshot() && self.mismatches.is_within(hint, LEASE)
+        };
         if lessors.iter().any(frees) { Vec::new() } else { lessors }
     }
 
@@ -86,6 +93,8 @@ impl Authority {
             is_unrecorded && group.tenure.governs()
                 || awaited.iter().any(|hint| self.silences.is_recent(hint))
                     && !awaited.iter().any(|hint| self.mismatches.is_recent(hint))
+                || self.may_be_snapshot()
+                    && awaited.iter().any(|hint| self.mismatches.is_recent(hint))
         };
         let groups = views.iter().flat_map(|view| view.groups.values());
         groups.filter(waits).map(|group| group.id().group).collect()

@@ -20,7 +20,7 @@ use crate::wal::Progress;
 use crate::wire::{
     Ack, Answer, Append, Letter, PIECE_BYTES, Purpose, Request, Unreadable, frame_prefix,
 };
-use crate::{changes, deltas, follower_commit, proposals, reads, switch, votes};
+use crate::{changes, deltas, follower_commit, proposals, reads, restarts, switch, votes};
 
 /// A replica with more entries than this left to apply would be a slow leader.
 const BACKLOG_ENTRIES_MAX: u64 = 256;
@@ -165,8 +165,11 @@ pub fn own_report(replica: &Replica) -> Report {
     let (history, offer) = (lineage.history, lineage.best_offer());
     let term = replica.wal.ballot().term;
     let is_recording_loss = has_found_loss && replica.losses.unrecorded().is_some();
+    let has_found_restart = replica.state.lock().has_found_restart;
     let standing = Standing {
         is_recording_loss,
+        origin: restarts::origin(replica, history),
+        has_found_restart,
         last,
         is_own,
         is_copy,

@@ -63,6 +63,17 @@ pub fn memberships_that_count<'a>(
     counting
 }
 
+/// How a replica's process has begun.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Origin {
+    /// From a crash, or from any copy of the disk of a running replica.
+    #[default]
+    Unclean,
+    Clean,
+    /// It has caught up since, and so holds all that it has acknowledged.
+    RanOn,
+}
+
 /// What a replica knows of its own disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Standing {
@@ -70,6 +81,9 @@ pub struct Standing {
     pub last: Option<Position>,
     /// It has passed its gate by a loss, which the log has yet to record.
     pub is_recording_loss: bool,
+    pub origin: Origin,
+    /// It was started in a [restart](crate::restarts), which it has seen named.
+    pub has_found_restart: bool,
     /// Its data is whole and its own: not empty, still being filled, or a copy of another's.
     pub is_own: bool,
     /// Its files were copied or have gone back, and have not caught up since.

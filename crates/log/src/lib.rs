@@ -17,6 +17,7 @@
 //! | Driving the [`Machine`] | `applier`, `orders`, `refill` |
 //! | What these share, calls to peers, and resting | `replica` |
 //! | When to campaign, hand over, trim or refuse | `election_timer`, with the figures in `timing` |
+//! | Voters that start together | `restarts` |
 //! | A leader that holds commits up | `fitness` |
 //! | Longer waits under overload | `delays`, `rtt_probe` |
 //! | Agreed time | `time`, `clocks`, `pace`, `time_saver` |
@@ -61,6 +62,7 @@ mod raft;
 mod reads;
 mod refill;
 mod replica;
+mod restarts;
 mod rounds;
 mod rtt_probe;
 mod start;
@@ -84,7 +86,7 @@ pub use guildhall_flow::Unavailable;
 pub use history::History;
 pub use lending::Lent;
 pub use log::Log;
-pub use machine::Machine;
+pub use machine::{Machine, Restarts};
 pub use membership::{
     Duty, LacksCommands, Member, Members, Membership, Plan, REPLICAS_MAX, planned_voters, voters_at,
 };

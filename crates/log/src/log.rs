@@ -81,7 +81,8 @@ impl<M: Machine> Log<M> {
         let proposals = Arc::new(Proposals::new(origin));
         let (orders, order_queue) = mpsc::unbounded_channel();
         let (readers, reader_queue) = mpsc::channel(READERS_MAX);
-        let replica = Arc::new(Replica::new(host, config, wal, &mark, time, orders));
+        let on_restart = machine.restarts();
+        let replica = Arc::new(Replica::new(host, config, wal, &mark, time, on_restart, orders));
         start::report_damage(&replica);
         let applier = Applier::new(replica.clone(), proposals.clone(), machine, mark);
         let threads = &replica.host.threads;
@@ -97,6 +98,7 @@ impl<M: Machine> Log<M> {
             reads::run(replica.clone(), reader_queue).boxed(),
             rtt_probe::run(replica.clone()).boxed(),
             proposals::record_losses(replica.clone()).boxed(),
+            proposals::record_restarts(replica.clone(), proposals.clone()).boxed(),
             time_saver::run(replica.clone()).boxed(),
         ];
         let mut tasks = Vec::from(consensus.map(|task| Task(threads.spawn_log(task))));
@@ -153,6 +155,23 @@ impl<M: Machine> Log<M> {
         let (reader, confirmed) = oneshot::channel();
         self.0.readers.try_send(reader).map_err(|_| Unavailable)?;
         confirmed.await.map_err(|_| Unavailable)
+    }
+
+    /// Whether this replica has caught up since its start, and has applied each [restart](crate::Restarts) that it knows of.
+    pub fn is_start_settled(&self) -> bool {
+        self.0.replica.state.lock().has_caught_up && self.0.replica.restarts.unrecorded().is_none()
+    }
+
+    /// As [`Log::confirm`], and with the command for any restart before the call.
+    pub async fn confirm_start(&self) -> Result<(), Unavailable> {
+        self.confirm().await?;
+        let replica = &self.0.replica;
+        replica.while_serving(replica.restarts.until_recorded().map(Some)).await.ok_or(Unavailable)
+    }
+
+    /// Whether this process was started in a restart.
+    pub fn has_found_restart(&self) -> bool {
+        self.0.replica.state.lock().has_found_restart
     }
 
     /// Returns once calls are no longer refused outright.

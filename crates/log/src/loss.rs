@@ -8,7 +8,8 @@
 
 use tokio::sync::watch;
 
-pub struct Losses(watch::Sender<Terms>);
+/// The latest term that names a loss, or a [restart](crate::restarts), and the latest that is recorded.
+pub struct Findings(watch::Sender<Terms>);
 
 #[derive(Clone, Copy)]
 struct Terms {
@@ -17,7 +18,7 @@ struct Terms {
     recorded: u64,
 }
 
-impl Losses {
+impl Findings {
     pub fn new(recorded: u64) -> Self {
         Self(watch::Sender::new(Terms { found: recorded, recorded }))
     }

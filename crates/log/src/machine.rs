@@ -1,9 +1,22 @@
 //! What a log drives.
 
 use std::io;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+
+use crate::history::History;
+
+/// What a machine does when so many voters start together, and not all from a clean stop, that their disks may
+/// have gone back: a *restart*.
+pub trait Restarts: Send + Sync {
+    /// Whether this replica's last process stopped in good order, in this history.
+    fn has_stopped_cleanly(&self, history: History) -> bool;
+
+    /// The command that records the restart of `term`. It may be applied more than once, and late.
+    fn command(&self, history: History, term: u64) -> Bytes;
+}
 
 /// A deterministic state machine. Its methods never block: slow work is in the futures and
 /// closures that they return, which run while commands keep being applied.
@@ -34,6 +47,11 @@ pub trait Machine: Send + 'static {
     /// voters had data of their own. Called at the same position on every replica, and before
     /// anything more is published. `revision` is 2, or less if an earlier release recorded the loss.
     fn apply_loss(&mut self, revision: u64);
+
+    /// `None` if it need not hear that the disks may have gone back.
+    fn restarts(&self) -> Option<Arc<dyn Restarts>> {
+        None
+    }
 
     /// Shows readers all that was applied. Called before any proposer or reader is woken.
     fn publish(&mut self);

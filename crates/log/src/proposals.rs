@@ -23,7 +23,7 @@ use crate::lending::Lent;
 use crate::next_round::Leaves;
 use crate::replica::{Replica, Route, Service};
 use crate::wire::{Answer, Request};
-use crate::{fitness, timing};
+use crate::{fitness, restarts, timing};
 
 /// The largest command that a log accepts.
 pub const COMMAND_BYTES_MAX: usize = 4 << 20;
@@ -272,13 +272,14 @@ impl<Outcome> Proposals<Outcome> {
     }
 }
 
-/// Waits until a callers' batch is committed, if this replica leads. It follows any loss.
+/// Waits until a callers' batch is committed, if this replica leads. It follows any loss or restart.
 pub async fn commit_as_leader(
     replica: &Replica,
     batch: Arc<CommandBatch>,
     leaves: Leaves,
 ) -> Option<()> {
     record_loss(replica).await?;
+    restarts::record(replica).await?;
     replica.next_round.commit(batch, leaves).await
 }
 
@@ -310,6 +311,22 @@ pub async fn record_losses(replica: Arc<Replica>) {
             biased;
             () = replica.losses.until_recorded() => {}
             () = replica.through_leader(&record) => tokio::time::sleep(timing::HEARTBEAT).await,
+        }
+    }
+}
+
+/// Has each restart recorded, even if no caller proposes anything, and notes when it is applied here.
+pub async fn record_restarts<Outcome>(replica: Arc<Replica>, proposals: Arc<Proposals<Outcome>>) {
+    loop {
+        replica.restarts.until_unrecorded().await;
+        replica.until_service(|service| service.route().is_some()).await;
+        if let Some((term, command)) = restarts::due(&replica)
+            && let Some(outcome) = proposals.add(&replica, command, Leaves::AtOnce)
+            && outcome.await.is_ok()
+        {
+            replica.restarts.record(term);
+        } else {
+            tokio::time::sleep(timing::HEARTBEAT).await;
         }
     }
 }

@@ -16,7 +16,7 @@ use crate::membership::Membership;
 use crate::orders::Order;
 use crate::replica::{Raft, Replica};
 use crate::verdict::{Evidence, Refusal, Step, Verdict, judge, may_refill};
-use crate::{answers, overruling, raft, timing};
+use crate::{answers, overruling, raft, restarts, timing};
 
 /// Each round is a start. There is another if the rule calls for one, if entries prove unreadable, or
 /// if another process has been let in as this replica.
@@ -120,7 +120,11 @@ async fn pass_gate(replica: &Replica) -> bool {
     let memberships = replica.state.lock().gate.memberships();
     replica.wal.found(memberships.first().filter(|it| it.position.is_none()));
     let term = replica.state.lock().gate.term_to_adopt(replica.wal.ballot().term);
-    let term = term.expect("the peers have answered") + u64::from(is_loss);
+    let is_restart = restarts::judge(replica, answers::own_report(replica).standing);
+    let term = term.expect("the peers have answered") + u64::from(is_loss || is_restart);
+    if is_restart {
+        replica.restarts.find(term);
+    }
     if is_loss {
         replica.losses.find(term);
         replica.state.lock().gate.note_loss();

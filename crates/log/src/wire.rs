@@ -43,6 +43,8 @@ pub struct Letter<T> {
     pub clock: Reading,
     /// The latest loss that the sender knows of, or 0.
     pub loss_term: u64,
+    /// The latest restart that the sender has not seen recorded, or 0.
+    pub restart_term: u64,
     pub watermarks: Watermarks,
     pub body: T,
     pub extensions: Extensions,

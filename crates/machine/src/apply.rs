@@ -14,6 +14,7 @@ const DIRECTORY_GROUPS_MAX: usize = 200_000;
 
 impl View {
     pub fn apply(&mut self, time: Time, command: Command, changes: &mut Changes) -> Outcome {
+        self.note_beginning(time);
         self.time = time;
         if self.rules().has(Rule::Ancestry) {
             self.lineage = self.lineage.begun(&self.groups);
@@ -42,7 +43,9 @@ impl View {
             Command::Found { known, key } => self.found(known, key),
             Command::Sleep(step) => Some(self.sleep_step(step)),
             Command::Emptied(is_emptied) => Some(self.set_emptied(is_emptied)),
-            Command::Restarted { after, salt } => self.restarted(after, salt),
+            Command::Restarted { branch, term, salt, is_witnessed } => {
+                self.restarted((branch, term), salt, is_witnessed, changes)
+            }
             Command::Tick => Some(Outcome::Done),
             Command::MarkHold => {
                 if self.ticks.is_blank() {

@@ -8,7 +8,7 @@ const GAP_BYTES: u64 = BACKLOG_BYTES_MAX / 4;
 
 impl Group {
     fn needs_waypoints(&self) -> bool {
-        self.streams.len() > 1 && self.tenure.standby().is_some()
+        self.tenure.standby().is_some()
     }
 
     /// About what `writes` add, if that counts.

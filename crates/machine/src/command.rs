@@ -230,10 +230,13 @@ pub enum Command {
     KeyRows(Vec<crate::KeyStep>),
     /// Changes which devices wait to be woken.
     Sleep(crate::SleepStep),
-    /// All replicas have stopped uncleanly since the [`Restart`](crate::Restart) whose salt is `after`.
+    /// The log has found a [`Restart`](crate::Restart) in this term of this branch of its history.
     Restarted {
-        after: Option<Salt>,
+        branch: u64,
+        term: u64,
         salt: Salt,
+        /// Whether the server names a witness, which would show that its disks have gone back.
+        is_witnessed: bool,
     },
     /// Sets what [`View::is_emptied`](crate::View::is_emptied) says.
     Emptied(bool),
@@ -396,6 +399,8 @@ pub enum TargetStep {
     Waits(Vec<crate::Wait>),
     /// One of a ready copy's [`Deposits`](crate::Deposits), with its number.
     Deposit(u32, guildhall_protocol::Parcel),
+    /// Where the source can cut the group's busy seconds for its standby.
+    Waypoints(Vec<crate::Waypoint>),
 }
 
 /// What the target does after importing.

@@ -145,6 +145,11 @@ impl View {
         self.group_mut(id).into_iter().for_each(Group::cease_to_be_copy);
         if let Some(known) = self.directory.get(&id.group).cloned() {
             self.make_way_for(&known, changes);
+            // Its owner is shown that branch alike whether the copy is later veiled or erased.
+            let is_noted = self.rules().has(Rule::PromisesAreShelved);
+            if let Some(known) = known.with_beaten(&copy.chain).filter(|_| is_noted) {
+                self.directory.insert(id.group, known.into());
+            }
         }
     }
 }

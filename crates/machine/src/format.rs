@@ -90,6 +90,8 @@ pub(crate) enum Rule {
     StandbysOutlastOffers,
     /// A copy may owe more ranges than one commit can list.
     OwesAnyRanges,
+    /// A log keeps the time of its first command.
+    Beginnings,
     /// A promised copy that a loss has passed over is shelved.
     PromisesAreShelved,
     /// Only an entry that is committed brings a home's addresses.
@@ -134,7 +136,7 @@ impl Rule {
             TiedInvites | StrangersApart | SlowReturns | JoinsOutdateLeaves => 5,
             SealsSignedAhead => 5,
             AnyWholeCopy => 5,
-            NamesGoSingly | PromisesAreShelved => 6,
+            Beginnings | NamesGoSingly | PromisesAreShelved => 6,
             OwesAnyRanges | SourcesDateCuts | StandbysOutlastOffers => 6,
             LostVaults | OnlyHoldsSettleTicks | RollbacksMarkVaults => 5,
             ContactsWithCommits | FormersAreKept => 5,

@@ -43,6 +43,18 @@ impl Leases {
         self.witnesses.clear();
     }
 
+    /// The same after what is likelier a power cut. A rescue from a dead server must still work, so a
+    /// standby and a witness only hear each other again before they renew, under this `nonce`.
+    pub(crate) fn doubt(&mut self, nonce: Nonce) {
+        let witnesses = self.witnesses.iter().map(|(id, row)| (*id, row.clone().doubted(nonce)));
+        self.witnesses = witnesses.collect();
+        let doubt = |(group, row): (&GroupId, &Arc<StandbyRow>)| {
+            let standby = row.standby.clone().handle(StandbyInput::Doubt(nonce));
+            (*group, Arc::new(StandbyRow { standby, ..**row }))
+        };
+        self.standbys = self.standbys.iter().map(doubt).collect();
+    }
+
     /// What outlasts a restore.
     pub(crate) fn for_backup(&self) -> Self {
         Self { holders: self.holders.clone(), orders: self.orders.clone(), ..Self::default() }

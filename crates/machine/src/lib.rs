@@ -158,4 +158,4 @@ pub use update::Update;
 pub use vaults::Vaults;
 pub use view::{Changes, Deposits, View};
 pub use waits::Wait;
-pub use waypoints::Waypoints;
+pub use waypoints::{Waypoint, Waypoints};

@@ -77,14 +77,15 @@ impl Group {
     pub(crate) fn may_owe_backlogs_purges(&self, rules: Rules) -> bool {
         let backlog = &self.tenure.backlog;
         !backlog.lacks_purge()
+            || rules.has(Rule::NamesGoSingly)
             || backlog.ends().all(|(id, end)| {
                 let mut slots = backlog.runs_of(&id).flat_map(|it| it.run.slots.encoded());
                 slots.all(|slot| Slot::purge_of(slot) < Some(end.position) || may_owe(slot))
-            }) && (rules.has(Rule::OwesAnyRanges) || self.has_room_to_owe_backlog())
+            }) && self.has_room_to_owe_backlog()
     }
 }
 
-/// Whether it is a message or has a member's name. No other name may be in use at an early cut.
+/// Whether it is a message or has a member's name. Earlier formats could list no other as missing.
 fn may_owe(encoded: &[u8]) -> bool {
     let names_member = |slot: Slot| {
         slot.entry()

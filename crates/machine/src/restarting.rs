@@ -3,18 +3,41 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use guildhall_protocol::limits::JUMPS_MAX;
 use guildhall_protocol::{Salt, Time};
 
-use crate::{Changes, Group, Outcome, Phase, Restart, TenureId, View};
+use crate::{Changes, Group, Halt, Outcome, Phase, Restart, TenureId, View};
 
 fn latest_time(group: &Group) -> Time {
     group.streams.values().map(|it| it.tip().time()).max().unwrap_or(0)
 }
 
 impl View {
-    /// Does nothing if another start has been noted since the one whose salt is `after`.
-    pub(crate) fn restarted(&mut self, after: Option<Salt>, salt: Salt) -> Option<Outcome> {
-        (self.restart.as_ref().map(|it| it.salt) == after).then_some(())?;
+    /// Does nothing if this restart, or a later one, has been noted.
+    pub(crate) fn restarted(
+        &mut self,
+        (branch, term): (u64, u64),
+        salt: Salt,
+        is_witnessed: bool,
+        changes: &mut Changes,
+    ) -> Option<Outcome> {
+        self.restart
+            .as_ref()
+            .is_none_or(|it| it.branch != branch || it.term < term)
+            .then_some(())?;
+        // Nobody would tell this server that it has given a word since, or rescued a group.
+        if !is_witnessed {
+            self.leases
+                .doubt(u64::from_le_bytes(std::array::from_fn(|at| salt[salt.len() - 1 - at])));
+        }
+        // Only a declared loss gives these new positions.
+        let has_no_jump = |it: &&Arc<Group>| {
+            it.tenure.governs() && it.streams.values().any(|it| it.jumps().len() >= JUMPS_MAX)
+        };
+        for id in Vec::from_iter(self.groups.values().filter(has_no_jump).map(|it| it.id())) {
+            let before = Box::new(self.groups[&id].tenure.phase.clone());
+            self.set_phase(id, Phase::Halted(Halt::Held(before)), changes);
+        }
         // The log's own time counts too, or a new stream could show when a hidden one was last written.
         let times = self.groups.values().map(|it| latest_time(it));
         let until = times.fold(self.time.saturating_sub(1), Time::max);
@@ -27,7 +50,10 @@ impl View {
         for id in in_phase(|phase| matches!(phase, Phase::Frozen(_))) {
             Arc::make_mut(&mut self.group_mut(id)?.tenure).release_by = 0;
         }
-        self.restart = Some(Arc::new(Restart { salt, until, arrivals }));
+        // With no group there is nothing to jump, however soon one is founded.
+        let (until, time) =
+            if self.groups.is_empty() { (0, None) } else { (until, Some(self.time)) };
+        self.restart = Some(Arc::new(Restart { branch, term, salt, time, until, arrivals }));
         Some(Outcome::Done)
     }
 
@@ -37,7 +63,9 @@ impl View {
         let Some((restart, group)) = self.restart.as_mut().zip(self.groups.get(&id)) else {
             return;
         };
-        if group.tenure.chain.current().copied.is_some() || restart.arrivals.contains(&id) {
+        if restart.time.is_some() && group.tenure.chain.current().copied.is_some()
+            || restart.arrivals.contains(&id)
+        {
             let restart = Arc::make_mut(restart);
             restart.until = restart.until.max(latest_time(group));
             restart.arrivals.remove(&id);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use guildhall_protocol::limits::{CHAIN_RECORDS_MAX, RIVALS_MAX};
-use guildhall_protocol::{Chain, Contest, GroupId, Hash};
+use guildhall_protocol::{Chain, Contest, GroupId, Hash, PublicKey};
 
 use crate::format::Rule;
 use crate::{Changes, Halt, Known, Outcome, Phase, TenureId, TenureState, View};
@@ -22,16 +22,33 @@ impl Known {
         }
         let moved = moved.unwrap_or_else(|| self.clone());
         let filed = self.branches().map(|it| &it.chain).chain(&self.beaten);
-        let is_beaten = |it: &&Arc<Chain>| {
-            moved.chain.contest(it) == Contest::Loses && !moved.chain.goes_on_from(it.last())
-        };
-        let beaten = filed.filter(is_beaten).take(RIVALS_MAX).cloned().collect();
+        let beaten = filed.filter(|it| moved.has_beaten(it)).take(RIVALS_MAX).cloned().collect();
         Some(Self { rivals, beaten, ..moved })
     }
 
     /// The beaten branch that a newcomer needs, to see that the chain has won against a link's `record`.
     pub fn beaten_with(&self, record: Hash) -> Option<&Arc<Chain>> {
         self.beaten.iter().find(|it| it.has(record)).filter(|_| !self.chain.goes_on_from(record))
+    }
+
+    /// The beaten branch on which `server` is likeliest to have had a copy.
+    pub fn beaten_at(&self, server: PublicKey) -> Option<&Arc<Chain>> {
+        let is_its = |it: &&Arc<Chain>| {
+            it.current().server == server || it.provisions().standby == Some(server)
+        };
+        self.beaten.iter().find(is_its).or(self.beaten.first())
+    }
+
+    /// With `branch` as the latest of the beaten ones, if it is one, and new.
+    pub(crate) fn with_beaten(&self, branch: &Arc<Chain>) -> Option<Self> {
+        (self.has_beaten(branch) && !self.beaten.contains(branch)).then(|| {
+            let beaten = [branch].into_iter().chain(&self.beaten).take(RIVALS_MAX);
+            Self { beaten: beaten.cloned().collect(), ..self.clone() }
+        })
+    }
+
+    fn has_beaten(&self, branch: &Chain) -> bool {
+        self.chain.contest(branch) == Contest::Loses
     }
 
     /// This one, and then its rivals.

@@ -238,6 +238,7 @@ impl Sequencer<'_> {
             return self.commit(write);
         }
         self.check_join(&write.addressed)?;
+        let deadline = entry.deadline;
         if *stream != self.group.id().group.stream() {
             self.check_circle_entry(*stream, entry)?;
             self.upgrade(*stream, entry)?;
@@ -251,6 +252,9 @@ impl Sequencer<'_> {
             }
             let role = removed.and_then(|user| self.role_in(circle, &user));
             let header = self.commit(write)?;
+            if header.position == 0 {
+                self.jump_if_remade(circle, deadline);
+            }
             if let Some(user) = removed {
                 self.after_removal(circle, user, role);
             }
@@ -269,7 +273,10 @@ impl Sequencer<'_> {
         let is_repeat = guarded.is_some_and(|user| self.group.member(&user).is_none());
         let channel = entry.channel(self.group.id().group);
         let header = self.commit(write)?;
-        channel.into_iter().for_each(|channel| self.begin_channel(channel));
+        if let Some(channel) = channel.filter(|it| !self.group.streams.contains_key(it)) {
+            self.begin_channel(channel);
+            self.jump_if_remade(channel, deadline);
+        }
         if let Some(chain) = chain {
             Arc::make_mut(&mut self.group.tenure).chain = Arc::new(chain);
         }

@@ -215,6 +215,10 @@ impl View {
                 self.purge_ahead(id, &rows)
             }
             TargetStep::Deposit(number, deposit) => self.take_deposit(id, number, deposit),
+            TargetStep::Waypoints(rows) => {
+                self.waypoints.inherit(id.group, held.time(self.time), rows);
+                Some(Outcome::Done)
+            }
             TargetStep::Waits(waits) => {
                 self.group_mut(id)?.inherit_waits(&waits);
                 Some(Outcome::Done)

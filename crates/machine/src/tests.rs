@@ -170,3 +170,20 @@ fn a_dormant_circle_is_erased_after_thirty_days() {
         assert_eq!(view.groups[&id].circles_of(&user).is_empty(), is_spent);
     }
 }
+
+#[test]
+fn a_restart_holds_a_group_that_has_a_stream_with_no_jump_left() {
+    let (chain, mut changes) = (chain(), Changes::default());
+    let (id, (stream, wide)) = (TenureId::current(&chain), created(&chain, OWNER, NOW));
+    let tenure = TenureState::new(id, 0, chain, key(TENURE), Phase::Serving);
+    let mut view = view_of(Group::with_streams(Arc::new(tenure), imbl::OrdMap::unit(stream, wide)));
+    for jumps in 0..=guildhall_protocol::limits::JUMPS_MAX {
+        assert!(view.groups[&id].tenure.governs());
+        assert_eq!(view.groups[&id].streams[&stream].jumps().len(), jumps);
+        let (term, salt) = (jumps as u64, u128::to_le_bytes(jumps as u128));
+        let restarted = Command::Restarted { branch: 1, term, salt, is_witnessed: false };
+        view.apply(NOW, restarted, &mut changes);
+        view.make_jumps(id, &mut changes);
+    }
+    assert!(!view.groups[&id].tenure.governs());
+}

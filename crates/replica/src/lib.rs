@@ -26,6 +26,7 @@ pub mod backup;
 pub mod beat;
 mod bookings;
 mod checkpoints;
+mod clean_stops;
 mod config;
 #[cfg(test)]
 mod costs;
@@ -57,7 +58,6 @@ mod shard;
 mod shard_state;
 mod slow_logs;
 mod space;
-mod start;
 mod stop_marks;
 mod unfiled;
 pub mod upkeep;

@@ -20,7 +20,7 @@ use crate::fold_mark::FoldMark;
 use crate::peer::{PeerFrame, ReplicaRequest, ask_replica};
 use crate::shard::Shard;
 use crate::shard_state::ShardState;
-use crate::stop_marks::Start;
+use crate::stop_marks::StopMarks;
 
 /// How many seconds a damaged replica looks for two whole peers.
 const PEER_WAIT_S: u32 = 60;
@@ -293,7 +293,7 @@ pub async fn open_shard(
         (host.disk.clone(), config.directory.join(format!("folding-{}", settings.number)));
     state.fold_mark = host.threads.blocking(move || FoldMark::open(disk, path)).await;
     let (disk, shared, log) = (host.disk.clone(), config.clone(), settings.number);
-    state.start = host.threads.blocking(move || Start::open(&*disk, &shared, log)).await;
+    state.stop_marks = host.threads.blocking(move || StopMarks::open(&*disk, &shared, log)).await;
     let state = Arc::new(state.watching(calls));
     let open_log = async |set_aside| {
         if set_aside {

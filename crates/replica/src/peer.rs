@@ -87,6 +87,8 @@ pub enum PeerRequest {
     Block { group: GroupId, stream: StreamId, index: u64 },
     /// By a handoff's source: who must still wait in slow mode.
     Waits { tenure: TenureId, attempt: u64, waits: Vec<guildhall_machine::Wait> },
+    /// By the same: where the group's busy seconds can be cut for its standby.
+    Waypoints { tenure: TenureId, attempt: u64, rows: Vec<guildhall_machine::Waypoint> },
     /// By the group's server, which has stopped: what must its copy have, to lack nothing of the standby's
     /// that `owner` may know of? It names her streams, each with the slots whose texts it may lack.
     HasMore {
@@ -215,8 +217,6 @@ pub enum ReplicaRequest {
     Vouch { vouch: (guildhall_protocol::Hint, Signed<Vouch>), leaves: Option<Leaves>, asked: Time },
     /// Ask `server` this, since the asker gets no reply from it.
     Leases { server: Hint, round: crate::lease_round::Round },
-    /// `Yes` if this replica has settled the start of that log, or else whether it `StoppedCleanly`.
-    Start { log: u8 },
 }
 
 /// The answer to a [`PeerRequest`] or a [`ReplicaRequest`], unless that is a redirect or a problem.
@@ -311,7 +311,6 @@ pub enum PeerFrame {
         runs: Vec<Part>,
         is_whole: bool,
     },
-    StoppedCleanly,
     /// The places in a list of `Cards` of those that need a `Card`, and of those to be asked about later.
     Cards {
         owed: Vec<u16>,

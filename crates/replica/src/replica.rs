@@ -184,7 +184,6 @@ impl Replica {
             card: Mutex::new(card),
         });
         replica.start_tasks();
-        replica.spawn(replica.clone().date_card());
         replica.spawn(replica.clone().watch_fitness());
         replica.spawn(replica.clone().follow_membership());
         let shared = replica.clone();
@@ -194,7 +193,7 @@ impl Replica {
         let shared = replica.clone();
         replica.spawn(async move { shared.memory.settle_inheritance(&shared.shards).await });
         for shard in replica.shards.clone() {
-            replica.spawn(shard.clone().settle_start());
+            replica.spawn(shard.clone().remove_stop_marks());
             replica.spawn(crate::fatal_copies::give_up_fatal_copies(shard.clone()));
             let shared = replica.clone();
             replica.spawn(async move { shared.memory.keep_freeing(&shard).await });
@@ -225,9 +224,8 @@ impl Replica {
 
     /// The agreed time of this start is the card's serial, so new addresses replace old ones. While
     /// that time waits for the operator it may be a backup's, and before an earlier start's.
-    async fn date_card(self: Arc<Self>) {
+    pub async fn date_card(&self) {
         let log = &self.shards[0].log;
-        self.shards[0].until_confirmed().await;
         loop {
             let is_confirmed = log.unconfirmed_time().is_none();
             // The local clock orders two starts within one second, and can add no more than that.

@@ -73,11 +73,6 @@ impl Shard {
         if let Some(set) = command.later_set() {
             self.log.switch_on(set).await?.then_some(()).ok_or(Unavailable)?;
         }
-        self.check_start().await?;
-        self.propose_at_once(command).await
-    }
-
-    pub(crate) async fn propose_at_once(&self, command: &Command) -> Result<Outcome, Unavailable> {
         let encoded = command.encode_from(Some(self.state.process()));
         match command {
             Command::Write { .. } | Command::WriteWithContact { .. } => {

@@ -63,7 +63,7 @@ pub struct ShardState {
     pub keeps_up: AtomicBool,
     pub checkpoints: Checkpoints,
     pub(crate) fold_mark: FoldMark,
-    pub(crate) start: crate::stop_marks::Start,
+    pub(crate) stop_marks: crate::stop_marks::StopMarks,
     pub comparison: Comparison,
     pub(crate) cuts: Cuts,
     pub usage: Usage,
@@ -84,6 +84,27 @@ pub struct ShardState {
     process: OnceLock<Process>,
     /// The log's time when this process first found itself current. It has not stood still since.
     pub running_since: OnceLock<guildhall_protocol::Time>,
+}
+
+impl guildhall_log::Restarts for ShardState {
+    fn has_stopped_cleanly(&self, history: guildhall_log::History) -> bool {
+        self.stop_marks.has(history)
+    }
+
+    fn command(&self, history: guildhall_log::History, term: u64) -> bytes::Bytes {
+        // A restored machine's randomness may be its snapshot's.
+        let (mut salt, now) = (self.salt(), self.host.clock.wall().as_nanos() as u64);
+        salt.iter_mut().rev().zip(now.to_le_bytes()).for_each(|(byte, it)| *byte ^= it);
+        let witness = self.config.witness.as_ref();
+        let is_witnessed = witness.is_some_and(|it| it.server != self.config.key.public());
+        let command = guildhall_machine::Command::Restarted {
+            branch: history.branch,
+            term,
+            salt,
+            is_witnessed,
+        };
+        command.encode_from(Some(self.process()))
+    }
 }
 
 impl ShardState {
@@ -112,7 +133,7 @@ impl ShardState {
             fanout,
             keeps_up: AtomicBool::new(false),
             fold_mark: FoldMark::default(),
-            start: Default::default(),
+            stop_marks: Default::default(),
             comparison: Comparison::default(),
             cuts: Cuts::default(),
             process: OnceLock::new(),

@@ -1,32 +1,40 @@
-//! The files that clean stops leave, which [the next start](crate::start) goes by.
+//! The files that clean stops leave, by which a log [tells a restart](guildhall_log::Restarts).
 
 use guildhall_host::Disk;
-use tokio::sync::watch;
+use guildhall_log::History;
 
 use crate::Config;
 
-/// What one replica knows of one log's start.
+/// Those that one log of one replica has found at its start.
 #[derive(Default)]
-pub(crate) struct Start {
-    /// The files that clean stops have left.
-    pub marks: Vec<String>,
-    pub is_settled: watch::Sender<bool>,
+pub(crate) struct StopMarks {
+    log: u8,
+    pub names: Vec<String>,
 }
 
-pub(crate) fn mark_prefix(log: u8) -> String {
+fn prefix(log: u8) -> String {
     format!("stopped-{log}-")
 }
 
 /// The mark of data that was laid out offline and has never been served, whatever its branch.
 pub fn seeded_mark(log: u8) -> String {
-    format!("{}seeded", mark_prefix(log))
+    format!("{}seeded", prefix(log))
 }
 
-impl Start {
+impl StopMarks {
     /// Blocks.
     pub fn open(disk: &dyn Disk, config: &Config, log: u8) -> Self {
-        let mut marks = disk.list(&config.directory).unwrap_or_default();
-        marks.retain(|name| name.starts_with(&mark_prefix(log)));
-        Self { marks, ..Self::default() }
+        let mut names = disk.list(&config.directory).unwrap_or_default();
+        names.retain(|name| name.starts_with(&prefix(log)));
+        Self { log, names }
+    }
+
+    pub fn has(&self, history: History) -> bool {
+        [self.name(history), seeded_mark(self.log)].iter().any(|it| self.names.contains(it))
+    }
+
+    /// It names the history's branch, which is another after a restore, or once copies are confirmed.
+    pub fn name(&self, history: History) -> String {
+        format!("{}{:x}", prefix(self.log), history.branch)
     }
 }

@@ -253,6 +253,9 @@ impl Run {
             }
         }
         self.reopen_amid_faults(&site).await;
+        if is_twin {
+            old.replicas().for_each(|replica| old.node(replica).resume());
+        }
     }
 
     async fn reopen_amid_faults(&self, site: &Arc<Operator>) {
@@ -284,6 +287,13 @@ impl Run {
             match outcomes.as_deref() {
                 Some([] | [Reopening::Reopened { .. }]) => {
                     return record.count("restore: reopened");
+                }
+                // They wake once it has reopened, so two copies do run.
+                Some([Reopening::Twin]) => {
+                    record.count("restore: the old machines are paused");
+                    for old in self.sites.lock().iter().rev().skip(1).take(1) {
+                        old.replicas().for_each(|replica| old.node(replica).pause());
+                    }
                 }
                 Some(outcomes) => record.count(&format!("restore: {outcomes:?}")),
                 None => {}

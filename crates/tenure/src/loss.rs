@@ -20,9 +20,10 @@ pub enum Seat {
     Authority,
     /// The standby, which can have the authority [fenced](crate::lease).
     Standby,
-    /// The target of a handoff whose release it has not seen. Nothing can stop the source for it.
-    Target,
-    /// The owner has chosen its earlier copy, or its branch.
+    /// The target of a handoff whose release it has not seen, or a server whose earlier copy the owner
+    /// has chosen. Nothing can stop the present server for it.
+    Other,
+    /// The owner has settled a dispute for its branch, so the group has two histories already.
     Chosen,
 }
 
@@ -43,6 +44,8 @@ pub enum Refusal {
     NeedsOwner,
     /// No other server that knows the chain has answered.
     NoAnswer,
+    /// Another server with this one's key is running.
+    Twin,
     /// The server that has the group may still sign.
     Unfenced,
 }
@@ -64,11 +67,13 @@ pub struct Facts {
     pub is_filed: bool,
 }
 
-/// What the caller must do next. It reports each of the first four to [`Loss::handle`].
+/// What the caller must do next. It reports each of the first five to [`Loss::handle`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Step {
     /// Compare chains with the group's other servers. It succeeds if any knows the group.
     Ask,
+    /// Watch the witnesses' ticks. It succeeds unless another server with this one's key is running.
+    Watch,
     /// Wait until the authority is sure to sign nothing, and compare chains meanwhile.
     Fence,
     /// Sign the loss and store it.
@@ -88,6 +93,7 @@ pub enum Step {
 pub struct Loss {
     risk: Risk,
     is_answered: Option<bool>,
+    is_alone: Option<bool>,
     is_fenced: Option<bool>,
     is_stored: bool,
     is_shown: Option<bool>,
@@ -110,7 +116,14 @@ impl Facts {
 impl Loss {
     /// Before any step.
     pub fn new(risk: Risk) -> Self {
-        Self { risk, is_answered: None, is_fenced: None, is_stored: false, is_shown: None }
+        Self {
+            risk,
+            is_answered: None,
+            is_alone: None,
+            is_fenced: None,
+            is_stored: false,
+            is_shown: None,
+        }
     }
 
     /// The next step.
@@ -132,13 +145,17 @@ impl Loss {
             }),
             (_, Some(refusal), _) if has_asked => Step::Refuse(refusal),
             (_, Some(_), _) | (.., None) => Step::Ask,
-            (Seat::Target, None, Some(_)) => unless_risked(false, Step::Declare, Refusal::Unfenced),
+            (Seat::Other, None, Some(_)) => unless_risked(false, Step::Declare, Refusal::Unfenced),
             (Seat::Chosen, None, Some(is_answered)) => {
                 unless_risked(is_answered, Step::Declare, Refusal::NoAnswer)
             }
-            (Seat::Authority, None, Some(is_answered)) => {
-                unless_risked(is_answered, Step::Store, Refusal::NoAnswer)
-            }
+            (Seat::Authority, None, Some(_)) if self.risk == Risk::Fork => Step::Store,
+            (Seat::Authority, None, Some(false)) => Step::Refuse(Refusal::NoAnswer),
+            (Seat::Authority, None, Some(true)) => match self.is_alone {
+                None => Step::Watch,
+                Some(true) => Step::Store,
+                Some(false) => Step::Refuse(Refusal::Twin),
+            },
         }
     }
 
@@ -146,6 +163,7 @@ impl Loss {
     pub fn handle(&mut self, step: Step, has_succeeded: bool) {
         match step {
             Step::Ask => self.is_answered = Some(has_succeeded),
+            Step::Watch => self.is_alone = Some(has_succeeded),
             Step::Fence => self.is_fenced = Some(has_succeeded),
             Step::Store => self.is_stored = has_succeeded,
             Step::Show => self.is_shown = Some(has_succeeded),

@@ -63,7 +63,8 @@ pub use relief::take_purges;
 pub use shares::send as send_share;
 pub use stand_in::{reaches, stand_in};
 pub use target::{
-    copy, erased, fits, is_from, misdated, offer, ping, settled, spent, take_checked, time,
+    copy, erased, fits, is_from, misdated, offer, ping, settled, spent, take_checked,
+    take_waypoints, time,
 };
 pub use waits::take_waits;
 pub use witnesses::inquire;

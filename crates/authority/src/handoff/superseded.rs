@@ -108,11 +108,7 @@ impl Comparison {
         let is_compared =
             |id: &_| is_standbys || common.has(id) || !copy.streams[id].tip().is_circle();
         let shown = BTreeSet::from_iter(owners.filter(is_compared));
-        // Her order for a copy of another branch must overrule the chain, so she must be shown that.
-        let is_shown = |streams: &[_]| {
-            let is_rival = !streams.is_empty() && !known.chain.has(tenure.chain.last());
-            is_rival || streams.iter().any(|id| shown.contains(id))
-        };
+        let is_shown = |streams: &[_]| streams.iter().any(|id| shown.contains(id));
         self.stays = is_shown(&commits) || tenure.is_veiled() && !commits.is_empty();
         if self.stays {
             tracing::error!(group = %local.id.group, "keeping a stopped group: it may have commits that its present authority lacks");

@@ -409,6 +409,24 @@ pub async fn misdated(
     Ok(if is_taken { PeerFrame::Yes } else { PeerFrame::No })
 }
 
+/// Takes the points at which the source could cut the group's busy seconds.
+pub async fn take_waypoints(
+    local: &LocalTenure,
+    caller: PublicKey,
+    attempt: u64,
+    rows: Vec<guildhall_machine::Waypoint>,
+) -> Answer<PeerFrame> {
+    if !guildhall_machine::Waypoints::may_be_carried(&rows) {
+        return Err(bad_request("too many waypoints"));
+    }
+    let bytes = guildhall_protocol::encode(&rows).len();
+    let _ticket = admit_piece(local, caller, attempt, bytes).await?;
+    let _booking = local.replica().space.book(Floor::Copies, bytes).await?;
+    let command = Command::Target { tenure: local.id, attempt, step: TargetStep::Waypoints(rows) };
+    let is_taken = matches!(local.shard().propose(&command).await?, Outcome::Done);
+    Ok(if is_taken { PeerFrame::Yes } else { PeerFrame::No })
+}
+
 /// Ends the request unless `caller` is sending this attempt's copy: with `Yes` if that is over.
 pub(super) async fn admit_piece(
     local: &LocalTenure,

@@ -13,9 +13,10 @@ fn branch(shard: &Shard) -> Result<u64, Unavailable> {
     shard.log.history().map(|it| it.branch).ok_or(Unavailable)
 }
 
-/// A view with all that was committed before the call, and no row from before a restore.
+/// A view with all that was committed before the call, and no row from before a restore or an unwitnessed restart.
 pub async fn current(shard: &Shard) -> Result<Arc<View>, Unavailable> {
-    let (view, branch) = (shard.confirmed_view().await?, branch(shard)?);
+    shard.log.confirm_start().await?;
+    let (view, branch) = (shard.view(), branch(shard)?);
     let leases = &view.leases;
     if leases.branch == branch || !leases.has_words() {
         return Ok(view);

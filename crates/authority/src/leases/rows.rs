@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use guildhall_flow::{RETRY_MAX, UPKEEP_PERIOD};
 use guildhall_machine::{Group, HolderRow, LeaseStep, Phase, StandbyRow, View, diff};
-use guildhall_protocol::{GroupId, Hint, Time};
+use guildhall_protocol::{Chain, GroupId, Hint, Time};
 use guildhall_replica::Shard;
 use guildhall_replica::lease_round::Subject;
-use guildhall_tenure::lease::{LeaseId, Output, Party, Question, StandbyInput};
+use guildhall_tenure::lease::{LeaseId, Output, Party, Question, Seat, StandbyInput};
 use tokio::time::sleep;
 
 use super::calls::{SILENCE_MAX, keep_calling};
@@ -173,9 +173,10 @@ impl Authority {
         if let Some((row, known)) = row.zip(known).filter(|_| self.has_say()) {
             let authority = authority_of(view, group);
             let is_appointed = known.chain.appointment() == Some(row.appointment);
-            let outputs = row
-                .standby
-                .poll(is_appointed, table.heard(&self.replica.host, (row.id, authority)));
+            let outputs = row.standby.poll(
+                (is_appointed, seat_of(&known.chain)),
+                table.heard(&self.replica.host, (row.id, authority)),
+            );
             wishes.add((row.id, (group, row.appointment), authority), outputs, LeaseStep::Standby);
             let overdue = row.standby.attempt().filter(|_| is_overdue(row, now));
             wishes.steps.extend(
@@ -193,7 +194,7 @@ impl Authority {
                 let wanted = self.wanted_witness(group, terms.next.as_ref(), is_silent);
                 let is_appointed = tenure.chain.appointment() == Some(row.appointment);
                 let heard = table.heard(&self.replica.host, (row.id, Some(&row.standby)));
-                row.holder.poll((wanted.as_ref(), is_appointed), heard)
+                row.holder.poll((wanted.as_ref(), is_appointed, seat_of(&tenure.chain)), heard)
             }
             // The lease must be here by the switch. Until the promise a home could time the copy by these calls.
             Phase::Incoming(copy) => {
@@ -209,6 +210,11 @@ impl Authority {
             LeaseStep::Holder,
         );
     }
+}
+
+fn seat_of(chain: &Chain) -> Seat {
+    let own = chain.tenures().iter().rev().take_while(|it| it.server == chain.current().server);
+    own.last().map_or(0, |it| it.number)
 }
 
 /// Where a standby calls the server of `group`.

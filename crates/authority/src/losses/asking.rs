@@ -9,7 +9,7 @@ use futures::{FutureExt, StreamExt};
 use guildhall_flow::{RETRY_MAX, WAIT_LIMIT, backoff};
 use guildhall_host::Lane;
 use guildhall_machine::{Group, Known};
-use guildhall_protocol::{Chain, Hint};
+use guildhall_protocol::{Chain, Hint, PublicKey};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -34,16 +34,19 @@ impl Drop for Other {
 /// The servers that one command has asked.
 pub struct Others<'a> {
     authority: &'a Authority,
+    /// One that the copy may not name.
+    pub standby: Option<Hint>,
     links: Mutex<BTreeMap<Hint, Arc<Other>>>,
 }
 
 impl<'a> Others<'a> {
     pub fn new(authority: &'a Authority) -> Self {
-        Self { authority, links: Mutex::default() }
+        Self { authority, standby: None, links: Mutex::default() }
     }
 
-    /// Compares `known` with every other server that may know the group. Returns whether any does.
-    pub async fn ask(&self, copy: &Group, known: &Known) -> bool {
+    /// Compares `known` with every other server that may know the group. Returns whether any does, or
+    /// the one that is `needed`.
+    pub async fn ask(&self, copy: &Group, known: &Known, needed: Option<PublicKey>) -> bool {
         let others = self.named_by(copy, known.hint());
         // The owner has given up a copy's source, and any authority since. They are waited for only if
         // nobody else answers.
@@ -54,7 +57,9 @@ impl<'a> Others<'a> {
         let mut awaited = others.iter().filter(|it| is_awaited(it)).count();
         let mut answers = FuturesUnordered::new();
         for other in &others {
-            answers.push(self.call(other, known).map(|filed| (filed, is_awaited(other))));
+            let counts = needed.is_none_or(|it| it == other.link.server());
+            let call = self.call(other, known);
+            answers.push(call.map(move |filed| (filed.filter(|_| counts), is_awaited(other))));
         }
         let mut is_answered = false;
         while (awaited > 0 || !is_answered)
@@ -66,11 +71,11 @@ impl<'a> Others<'a> {
         is_answered
     }
 
-    /// Whether any other server files the loss that ends `chain`.
-    pub async fn show(&self, copy: &Group, chain: &Arc<Chain>) -> bool {
+    /// Whether any other server files the loss that ends `chain`, or the one that is `needed`.
+    pub async fn show(&self, copy: &Group, chain: &Arc<Chain>, needed: Option<PublicKey>) -> bool {
         let (known, others) = (Known::from(chain.clone()), self.audience(copy));
         let mut answers = FuturesUnordered::new();
-        for other in &others {
+        for other in others.iter().filter(|it| needed.is_none_or(|key| key == it.link.server())) {
             answers.push(self.call(other, &known));
         }
         while let Some(filed) = answers.next().await {
@@ -90,13 +95,13 @@ impl<'a> Others<'a> {
 
     /// The servers that `copy` names, and `more`.
     fn named_by<'b>(
-        &self,
+        &'b self,
         copy: &'b Group,
         more: impl IntoIterator<Item = &'b Hint>,
     ) -> Vec<Arc<Other>> {
         let replica = &self.authority.replica;
         let hints = witnesses_of(copy, replica.shard(copy.id().group).log.now());
-        let hints = hints.chain(copy.tenure.counterpart()).chain(more);
+        let hints = hints.chain(copy.tenure.counterpart()).chain(more).chain(&self.standby);
         let hints = BTreeSet::from_iter(hints.chain(&copy.tenure.awaited.homes));
         let others = hints.into_iter().filter(|hint| hint.server != replica.config.key.public());
         others.map(|hint| self.other(hint)).collect()

@@ -37,6 +37,8 @@ pub struct Progress {
     fenced: Option<Instant>,
     /// A witness whose word it takes, if the old server needs a lease.
     pub witness: Option<PublicKey>,
+    /// Whether that one knows of a later handoff.
+    pub is_behind: bool,
     /// Whether that one's time agrees with this server's.
     pub is_time_agreed: bool,
 }
@@ -136,10 +138,9 @@ impl<'a> Fences<'a> {
             let row =
                 row.filter(|row| row.standby.attempt().map(|it| (row.id, it)) == progress.attempt);
             let Some(row) = row else { continue };
-            let fenced = match row
-                .standby
-                .fence(table.heard(&replica.host, (row.id, authority_of(view, group))))
-            {
+            let heard = table.heard(&replica.host, (row.id, authority_of(view, group)));
+            progress.is_behind = row.standby.is_behind(&heard);
+            let fenced = match row.standby.fence(heard) {
                 Some(Fence::Authority) => now,
                 Some(Fence::Witnesses) => progress.fenced.unwrap_or(now + LEASE_END),
                 None => continue,

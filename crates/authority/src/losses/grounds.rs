@@ -57,17 +57,17 @@ impl Grounds {
         let chain = &known.chain;
         let seat = match order {
             _ if chain.current().server == own => Seat::Authority,
-            Some(it) if it.settles.is_some() || it.overrules.is_some() => Seat::Chosen,
-            _ if !copy.tenure.is_copy() => Seat::Chosen,
-            _ if chain.provisions().standby == Some(own) => Seat::Standby,
-            _ if copy.tenure.following.is_none() => Seat::Target,
-            _ => Seat::Chosen,
+            Some(it) if it.settles.is_some() => Seat::Chosen,
+            Some(it) if it.overrules.is_some() => Seat::Other,
+            _ if copy.tenure.is_copy() && chain.provisions().standby == Some(own) => Seat::Standby,
+            _ => Seat::Other,
         };
         let flaw = match view.copy_for(chain) {
             // Only the owner chooses an earlier copy.
             Ok(_)
                 if matches!(basis, Basis::Ahead(_))
-                    && (seat == Seat::Chosen || !copy.is_for_rescue(chain, own)) =>
+                    && (matches!(seat, Seat::Other | Seat::Chosen)
+                        || !copy.is_for_rescue(chain, own)) =>
             {
                 Some(Refusal::Torn)
             }

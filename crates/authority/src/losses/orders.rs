@@ -83,13 +83,20 @@ fn weigh<'a>(
     // A copy may be kept for a hidden circle alone, so others are answered as if there were none.
     let copy = view.stopped(order.group).or(served).filter(|_| is_owners);
     let Some(copy) = copy.filter(|it| !it.tenure.is_veiled()) else {
-        let is_due = *order == given.0 && (governs.is_none() || served.is_some());
+        // She is shown the branch that such a copy is or was on, which her order must name.
+        let left = copy.map(|it| &it.tenure.chain).or(known.beaten_at(own));
+        let left = left.filter(|_| is_owners && *choice == CopyChoice::Named && governs.is_none());
+        let due = left.map_or(given.0.clone(), |it| chain.loss_order_for(own, it));
+        let is_due = *order == due && (governs.is_none() || served.is_some());
         let is_hers =
             |it: &Arc<Group>| !lacks_phrase(it, &given, chain, request.cosignature.clone());
-        return match is_due {
-            true if *choice == CopyChoice::Named && copy.is_some_and(is_hers) => Weighed::Veiled,
-            true => Weighed::NotAllowed,
-            false => Weighed::Stale(known.clone()),
+        return match (is_due, left.filter(|_| due.overrules.is_some())) {
+            (true, _) if *choice == CopyChoice::Named && copy.is_some_and(is_hers) => {
+                Weighed::Veiled
+            }
+            (true, _) => Weighed::NotAllowed,
+            (false, Some(branch)) => Weighed::Stale(Known::new(branch.clone(), known.card.clone())),
+            (false, None) => Weighed::Stale(known.clone()),
         };
     };
     let is_ahead = *choice == CopyChoice::RescueAhead;
@@ -158,6 +165,8 @@ impl Authority {
         ticket: impl Send + 'static,
     ) -> Answer<()> {
         let (replica, group) = (&self.replica, known.chain.group());
+        let standby = if let CopyChoice::Newest(hint) = &choice { hint.clone() } else { None };
+        let standby = standby.filter(|it| Some(it.server) == known.chain.provisions().standby);
         match choice {
             CopyChoice::RescueAhead => {
                 let _booking = replica.space.book(Floor::Additions, COMMAND_BYTES).await?;
@@ -197,6 +206,7 @@ impl Authority {
         replica.spawn(async move {
             let (_ticket, risk) = (ticket, if risks_fork { Risk::Fork } else { Risk::None });
             let run = Run::new(&authority, Basis::Order(order), risk).ordered_at(clock);
+            let run = run.with_standby(standby);
             let _ = send.send(run.go_on(vec![group]).await);
         });
         outcomes.await.or(Err(Problem::Unavailable))?.pop().map_or(Ok(()), |it| answer_owner(it.1))
@@ -205,9 +215,11 @@ impl Authority {
 
 fn answer_owner(outcome: Reopening) -> Answer<()> {
     match outcome {
-        Reopening::NoAnswer | Reopening::Unfenced { .. } | Reopening::Objections => {
-            Err(Problem::Stopped)?
-        }
+        Reopening::NoAnswer
+        | Reopening::HandedOn
+        | Reopening::Twin
+        | Reopening::Unfenced { .. }
+        | Reopening::Objections => Err(Problem::Stopped)?,
         Reopening::OtherBranch | Reopening::Torn | Reopening::ChainFull | Reopening::OneReplica => {
             Err(Problem::NotAllowed)?
         }

@@ -8,8 +8,9 @@ use futures::future::join;
 use futures::{StreamExt, stream};
 use guildhall_flow::{LEASE_END, WAIT_LIMIT};
 use guildhall_machine::Known;
-use guildhall_protocol::{GroupId, Time};
+use guildhall_protocol::{GroupId, Hint, PublicKey, Time};
 use guildhall_tenure::loss::{Loss, Refusal, Step};
+use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
 
 use super::asking::Others;
@@ -27,15 +28,23 @@ pub struct Run<'a> {
     /// Whether the clock of the owner who gave the order agrees with this server's.
     is_time_agreed: bool,
     others: Others<'a>,
+    has_twin: OnceCell<bool>,
 }
 
 impl<'a> Run<'a> {
     pub fn new(authority: &'a Arc<Authority>, basis: Basis, risk: Risk) -> Self {
-        Self { authority, basis, risk, is_time_agreed: false, others: Others::new(authority) }
+        let (others, has_twin) = (Others::new(authority), OnceCell::new());
+        Self { authority, basis, risk, is_time_agreed: false, others, has_twin }
     }
 
     pub fn ordered_at(self, clock: Time) -> Self {
         Self { is_time_agreed: agrees(clock, self.authority.replica.shards[0].log.now()), ..self }
+    }
+
+    /// The owner says where the group's standby is.
+    pub fn with_standby(mut self, hint: Option<Hint>) -> Self {
+        self.others.standby = hint;
+        self
     }
 
     /// Has `groups` go on, and leaves out any that is not stopped here. Rescues wait for their words together.
@@ -109,16 +118,25 @@ impl<'a> Run<'a> {
                     authority.tenure(copy.id()).hear_witnesses().await;
                     self.compare(group).await
                 }
+                Step::Watch => !self.has_twin.get_or_init(|| authority.has_twin()).await,
                 Step::Store => match authority.store_loss(&copy, &known).await {
                     Ok(chain) => stored.replace(chain).is_none(),
                     Err(refusal) => break Some(refusal),
                 },
                 Step::Show => {
-                    self.others.show(&copy, stored.as_ref().unwrap_or(&known.chain)).await
+                    let chain = stored.as_ref().unwrap_or(&known.chain);
+                    self.others.show(&copy, chain, self.unbound_standby(&known)).await
                 }
                 Step::Begin => {
                     let chain = stored.filter(|_| !facts.is_filed).unwrap_or(known.chain);
                     break Some(authority.begin_stored_loss(&chain).await);
+                }
+                // The operator has named the server that it has left.
+                Step::Declare | Step::Refuse(Refusal::Unfenced)
+                    if matches!(self.basis, Basis::Ahead(_))
+                        && fence.is_some_and(|it| it.0.is_behind) =>
+                {
+                    break Some(Reopening::HandedOn);
                 }
                 Step::Declare => {
                     let rescue = fence.map(|(progress, keys_by)| Rescue {
@@ -150,7 +168,21 @@ impl<'a> Run<'a> {
         let replica = &self.authority.replica;
         let copy = replica.shard(group).view().stopped(group).cloned();
         let Some((copy, known)) = copy.zip(replica.known(group)) else { return false };
-        self.others.ask(&copy, &known).await
+        let needed = self.unbound_standby(&known);
+        self.others.ask(&copy, &known, needed).await
+    }
+
+    /// The standby of a group of this server's, unless the log has the lease that keeps it from a rescue.
+    /// A backup may be from before that, or from before a change of witness.
+    fn unbound_standby(&self, Known { chain, .. }: &Known) -> Option<PublicKey> {
+        let (replica, standby) = (&self.authority.replica, chain.provisions().standby?);
+        let view = replica.shard(chain.group()).view();
+        let row = view.leases.holders.get(&chain.group());
+        let row = row.filter(|it| Some(it.appointment) == chain.appointment());
+        let stored = row.and_then(|it| Some(it.holder.terms().witness.as_ref()?.server));
+        let named = self.authority.named_witness().map(|it| it.server).filter(|it| *it != standby);
+        let is_bound = stored.is_some() && named.is_none_or(|it| Some(it) == stored);
+        (!is_bound && chain.current().server == replica.config.key.public()).then_some(standby)
     }
 }
 
@@ -163,6 +195,7 @@ fn explain(refusal: Refusal, Known { chain, .. }: &Known, fence: Option<Progress
         Refusal::Torn => Reopening::Torn,
         Refusal::NeedsOwner => Reopening::NeedsOwner { owner: chain.owner() },
         Refusal::NoAnswer => Reopening::NoAnswer,
+        Refusal::Twin => Reopening::Twin,
         Refusal::Unfenced => Reopening::Unfenced { witness: fence.and_then(|it| it.witness) },
     }
 }

@@ -223,14 +223,14 @@ async fn declare_loss(
         .next("repeat this when the witness is up, which `guildhall standby show GROUP` names; or, if that server is off for good, or was restored and has not handed the group on since its backup: guildhall rescue GROUP --risk-fork"),
         Error::Stopped { server } if group.chain().is_some_and(|it| it.current().server == server) => Failure::new(
             Kind::PartlyDone,
-            format!("server {server:.12} keeps your order, but no other server has confirmed the group's chain"),
+            format!("server {server:.12} keeps your order, but its standby or another server has yet to confirm the group's chain, or another copy of it is running"),
         )
-        .next("repeat this when its members' homes are up; or add --risk-fork, if no other copy of that server runs"),
+        .next("repeat this when its members' homes are up; or add --risk-fork, if no other copy of that server runs, and the standby will rescue nothing"),
         Error::Stopped { server } => Failure::new(
             Kind::PartlyDone,
             format!("nothing was reopened: server {server:.12} cannot be sure that no other server has the group"),
         )
-        .next("repeat this when its members' homes are up; or, if no other server can still serve the group, add --risk-fork, which a handoff's target always needs"),
+        .next("nothing can stop the group's present server from there; if that is off for good, or does not serve the group, add --risk-fork"),
         Error::Declined { server, problem: Problem::NotAllowed } => Failure::new(
             Kind::Refused,
             format!("server {server:.12} holds no stopped copy that the group can go on from"),

@@ -86,6 +86,7 @@ fn explain(outcome: &Reopening) -> (String, Option<&'static str>) {
             (format!("reopened by loss {loss}, with all from before {}", timestamp(copied)), None)
         }
         Reopening::Elsewhere { server } => (format!("has gone on at {}", short(server)), None),
+        Reopening::HandedOn => ("has been handed on, as its witness says".into(), None),
         Reopening::NeedsOwner { owner } => held(
             &format!("it needs the order of its owner, {owner}"),
             "ask each owner to run `guildhall group reopen GROUP`, or `guildhall rescue GROUP` if it has a standby",
@@ -105,6 +106,10 @@ fn explain(outcome: &Reopening) -> (String, Option<&'static str>) {
             "no other server that knows it has answered, or it has none",
             "repeat this when its members' homes are up; or add --risk-fork, if no other copy of this \
              server runs",
+        ),
+        Reopening::Twin => held(
+            "another server with this one's key is running, as its witnesses show",
+            "if this is a trial, stop it; otherwise stop the old machines, and repeat this",
         ),
         Reopening::Objections => held(
             "another reopening of this server's is a rival branch, which outranks this one",

@@ -50,6 +50,7 @@ impl Replica {
             nonce,
             clock,
             loss_term,
+            restart_term: self.restarts.unrecorded().unwrap_or(0),
             watermarks,
             body,
             extensions: <_>::default(),
@@ -69,6 +70,7 @@ impl Replica {
         }
         self.time.lock().hear(letter.from.into(), letter.clock);
         self.losses.find(letter.loss_term);
+        self.restarts.find(letter.restart_term);
         self.wal.hear(letter.watermarks);
         Ok(letter.body)
     }

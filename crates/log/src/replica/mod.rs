@@ -27,8 +27,9 @@ use crate::contacts::Contacts;
 use crate::delays::Delays;
 use crate::echoes::Echoes;
 use crate::entry::{Ballot, Mark, count_through};
-use crate::gate::Gate;
-use crate::loss::Losses;
+use crate::gate::{Gate, Stage};
+use crate::loss::Findings;
+use crate::machine::Restarts;
 use crate::membership::REPLICAS_MAX;
 use crate::next_round::NextRound;
 use crate::orders::Order;
@@ -47,7 +48,9 @@ pub struct Replica {
     pub wal: Arc<Wal>,
     pub state: Mutex<State>,
     pub time: Mutex<AgreedTime>,
-    pub losses: Losses,
+    pub losses: Findings,
+    pub restarts: Findings,
+    pub on_restart: Option<Arc<dyn Restarts>>,
     pub strangers: Mutex<Strangers>,
     pub echoes: Echoes,
     pub next_round: NextRound,
@@ -114,11 +117,14 @@ impl Replica {
         wal: Arc<Wal>,
         mark: &Mark,
         time: Option<SavedTime>,
+        on_restart: Option<Arc<dyn Restarts>>,
         orders: mpsc::UnboundedSender<Order>,
     ) -> Self {
         let state = State {
             gate: Gate::default(),
             raft: None,
+            has_caught_up: false,
+            has_found_restart: false,
             backlog_end: None,
             ballot: Ballot::spent(wal.ballot().term),
             contact_at: None,
@@ -159,7 +165,9 @@ impl Replica {
             contacts: Mutex::new(Contacts::new(&config.members)),
             review: Notify::new(),
             time: Mutex::new(AgreedTime::new(is_alone, mark.time, time)),
-            losses: Losses::new(mark.loss_term),
+            losses: Findings::new(mark.loss_term),
+            restarts: Findings::new(0),
+            on_restart,
             strangers: Mutex::default(),
             next_round: NextRound::default(),
             writes: Beat::default(),
@@ -271,6 +279,7 @@ impl Replica {
         let state = &mut *self.state.lock();
         let result = change(state);
         let now = Instant::now();
+        state.has_caught_up |= state.gate.stage() == Stage::Open;
         if self.is_sole_voter() && self.wal.trouble().is_none() {
             (state.contact_at, state.served_at) = (Some(now), now);
         }

@@ -17,6 +17,10 @@ pub struct State {
     pub gate: Gate,
     /// Absent while the gate asks, so that nothing can vote or acknowledge.
     pub raft: Option<Raft>,
+    /// Whether this process has ever opened its gate.
+    pub has_caught_up: bool,
+    /// Whether it was started in a [restart](crate::restarts).
+    pub has_found_restart: bool,
     /// The last entry that any replica had when this one passed the gate.
     pub backlog_end: Option<Position>,
     /// The last synced ballot.

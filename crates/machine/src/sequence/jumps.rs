@@ -1,17 +1,30 @@
 //! Commits a stream's jump, if [one is due](crate::restart), just before its next commit.
 
-use guildhall_protocol::{Addressed, Content, Position, StreamId};
+use guildhall_protocol::{Addressed, Content, Position, StreamId, Time};
 
 use super::Sequencer;
 use crate::Write;
 
 impl Sequencer<'_> {
     fn due_jump(&self, stream: StreamId) -> Option<Position> {
-        self.restart.as_ref()?.jump_of(self.group.streams.get(&stream)?, &self.group.tenure.chain)
+        self.restart.as_ref()?.due_jump(self.group.streams.get(&stream)?, &self.group.tenure.chain)
     }
 
     pub fn jump(&mut self, stream: StreamId) {
-        if let Some(position) = self.due_jump(stream) {
+        self.jump_to(stream, self.due_jump(stream));
+    }
+
+    /// Follows the first commit of `stream`. The entry with this `deadline` may have made it before, and
+    /// have been forgotten with all that came after.
+    pub(super) fn jump_if_remade(&mut self, stream: StreamId, deadline: Time) {
+        let (tenure, held) = (&self.group.tenure, self.group.streams.get(&stream));
+        let restart =
+            self.restart.as_ref().filter(|it| it.may_have_forgotten(deadline, &tenure.dating));
+        self.jump_to(stream, restart.and_then(|it| it.jump_of(held?, &tenure.chain)));
+    }
+
+    fn jump_to(&mut self, stream: StreamId, position: Option<Position>) {
+        if let Some(position) = position {
             let content = Content::Jump { position };
             self.author_at_once(stream, content, None).expect("it is within a jump's bounds");
         }

@@ -65,6 +65,7 @@ impl Deferred {
             | TargetStep::Refusals(_)
             | TargetStep::Misdated(_)
             | TargetStep::Inherit { .. }
+            | TargetStep::Waypoints(_)
             | TargetStep::Waits(_) => Vec::new(),
             // A spare copy has a say in this, and may be gone by the time that it is applied.
             TargetStep::Erased(circles) if !view.has_seen_spent(tenure.spare(), circles) => {

@@ -171,6 +171,10 @@ impl guildhall_log::Machine for Machine {
         self.deferred.prune(&self.view);
     }
 
+    fn restarts(&self) -> Option<Arc<dyn guildhall_log::Restarts>> {
+        Some(self.state.clone())
+    }
+
     fn publish(&mut self) {
         self.undo.reset();
         metrics::counter!("guildhall_commits_total").increment(self.unpublished_commits());

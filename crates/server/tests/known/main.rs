@@ -14,8 +14,6 @@ mod greedy_users;
 mod healed_splits;
 mod leaving;
 mod leftovers;
-mod mistaken_words;
-mod second_copies;
 mod slow_phones;
 #[allow(dead_code)]
 mod stage;

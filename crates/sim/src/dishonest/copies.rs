@@ -96,6 +96,7 @@ pub fn group(request: &PeerRequest) -> Option<GroupId> {
         | PeerRequest::Dependents { tenure }
         | PeerRequest::Purges { tenure, .. }
         | PeerRequest::Waits { tenure, .. }
+        | PeerRequest::Waypoints { tenure, .. }
         | PeerRequest::Heads { tenure, .. }
         | PeerRequest::LastHeads { tenure }
         | PeerRequest::Deposit { tenure, .. }

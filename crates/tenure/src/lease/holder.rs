@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Answer, Attempt, Heard, Output, Party, Question, Standing, Terms};
+use super::{Answer, Attempt, Heard, Output, Party, Question, Seat, Standing, Terms};
 
 /// Does not change while the group is being handed off, and goes to the target as it is.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -119,7 +119,7 @@ impl<W: Clone + PartialEq> Holder<W> {
     /// until the chain ends the appointment.
     pub fn poll(
         &self,
-        (wanted, is_appointed): (Option<&W>, bool),
+        (wanted, is_appointed, seat): (Option<&W>, bool, Seat),
         heard: impl Fn(Party<&W>) -> Option<Heard<W>>,
     ) -> Vec<Output<W, HolderInput<W>>> {
         let (terms, standing) = (self.terms.clone(), self.standing);
@@ -127,7 +127,7 @@ impl<W: Clone + PartialEq> Holder<W> {
         let question = Question::Terms { terms, standing, echo: echo(Party::Standby) };
         let mut outputs = vec![Output::Ask(Party::Standby, question)];
         for witness in self.terms.witnesses() {
-            let question = Question::Renew { standing, echo: echo(Party::Witness(witness)) };
+            let question = Question::Renew { standing, echo: echo(Party::Witness(witness)), seat };
             outputs.push(Output::Ask(Party::Witness(witness.clone()), question));
         }
         let others = wanted.into_iter().chain(self.lookout.iter().filter(|it| Some(*it) != wanted));

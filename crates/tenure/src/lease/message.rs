@@ -11,6 +11,9 @@ pub type Attempt = u64;
 /// The random name of a row. Whoever echoes it has spoken since the row was made.
 pub type Nonce = u64;
 
+/// The number of the tenure by which the group came to its server, as far as the asker knows.
+pub type Seat = u32;
+
 /// Names one appointment of a standby, through any handoffs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LeaseId {
@@ -91,9 +94,15 @@ pub enum Question<W> {
     /// By the authority, to the standby.
     Terms { terms: Terms<W>, standing: Standing, echo: Option<Nonce> },
     /// By the authority, to a witness.
-    Renew { standing: Standing, echo: Option<Nonce> },
+    Renew { standing: Standing, echo: Option<Nonce>, seat: Seat },
     /// By the standby's row `asker`, to either of the others.
-    Fence { asker: Nonce, attempt: Option<Attempt>, release: Vec<Attempt>, echo: Option<Nonce> },
+    Fence {
+        asker: Nonce,
+        attempt: Option<Attempt>,
+        release: Vec<Attempt>,
+        echo: Option<Nonce>,
+        seat: Seat,
+    },
 }
 
 /// What a row says.
@@ -105,7 +114,7 @@ pub enum Answer {
     Who(Nonce),
     /// The lease runs from the question. The standby adds what it has made of the terms.
     Renewed(Option<Stored>),
-    /// The group has been rescued, or may be about to be.
+    /// The group has been rescued, or may be about to be. To the standby: it has left that seat.
     Refused,
     /// The dismissal is stored, so no rescue can follow.
     Dismissed,

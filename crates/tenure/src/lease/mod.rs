@@ -22,7 +22,7 @@ pub use exchange::{Exchange, ROUND_MAX, Reply};
 pub use holder::{Holder, HolderInput};
 pub use journal::{Journal, Version};
 pub use message::{
-    Answer, Attempt, Heard, LeaseId, Nonce, Output, Party, Question, Standing, Stored, Terms,
+    Answer, Attempt, Heard, LeaseId, Nonce, Output, Party, Question, Seat, Standing, Stored, Terms,
 };
 pub use standby::{Fence, Standby, StandbyInput};
 pub use witness::Witness;

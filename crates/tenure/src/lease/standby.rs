@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Answer, Attempt, Heard, Nonce, Output, Party, Question, Standing, Stored, Terms};
+use super::{
+    Answer, Attempt, Heard, Nonce, Output, Party, Question, Seat, Standing, Stored, Terms,
+};
 
 /// Lies in the log of the group's copy, which thus decides between a rescue and its cancellation.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -49,6 +51,8 @@ pub enum StandbyInput<W> {
     Cancel(Attempt),
     /// The group goes on here.
     Serve,
+    /// The row may have gone back to before a rescue, and takes this name.
+    Doubt(Nonce),
 }
 
 /// What keeps the authority from signing beside a rescue.
@@ -130,6 +134,9 @@ impl<W: Clone + PartialEq> Standby<W> {
                 self.attempt.get_or_insert(attempt);
             }
             StandbyInput::Cancel(attempt) if self.attempt == Some(attempt) => self.attempt = None,
+            StandbyInput::Doubt(nonce) if is_following && self.terms.witness.is_some() => {
+                (self.nonce, self.stage) = (nonce, Stage::Checking { is_dismissing: false });
+            }
             StandbyInput::Serve => (self.stage, self.attempt) = (Stage::Rescued, None),
             _ => {}
         }
@@ -158,7 +165,7 @@ impl<W: Clone + PartialEq> Standby<W> {
     /// It `is_appointed` until the chain ends the appointment.
     pub fn poll(
         &self,
-        is_appointed: bool,
+        (is_appointed, seat): (bool, Seat),
         heard: impl Fn(Party<&W>) -> Option<Heard<W>>,
     ) -> Vec<Output<W, StandbyInput<W>>> {
         let ask = |party: Party<&W>| {
@@ -170,7 +177,7 @@ impl<W: Clone + PartialEq> Standby<W> {
             let may_release = matches!(self.stage, Stage::Following | Stage::Leaving);
             release.retain(|it| may_release && Some(*it) != self.attempt);
             let (asker, attempt, echo) = (self.nonce, self.attempt, last.and_then(Heard::echo));
-            Output::Ask(party.cloned(), Question::Fence { asker, attempt, release, echo })
+            Output::Ask(party.cloned(), Question::Fence { asker, attempt, release, echo, seat })
         };
         let all =
             || Vec::from_iter(self.terms.witnesses().map(Party::Witness).chain([Party::Authority]));
@@ -205,6 +212,15 @@ impl<W: Clone + PartialEq> Standby<W> {
             } if asker == self.nonce => Some((attempts, are_binding)),
             _ => None,
         }
+    }
+
+    /// Whether a witness has refused its word, since the group has gone on to another server.
+    pub fn is_behind(&self, heard: impl Fn(Party<&W>) -> Option<Heard<W>>) -> bool {
+        let refuses = |it: Heard<W>| {
+            matches!(it.question, Question::Fence { attempt, .. } if attempt == self.attempt)
+                && it.answer == Answer::Refused
+        };
+        self.terms.witnesses().any(|it| heard(Party::Witness(it)).is_some_and(refuses))
     }
 
     /// What the rescue that is under way has been promised so far.

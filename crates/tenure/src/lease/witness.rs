@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Answer, Attempt, Nonce, Question, Standing};
+use super::{Answer, Attempt, Nonce, Question, Seat, Standing};
 
 /// A standby releases each word once its rescue has failed, so only a few are ever out.
 const WORDS_MAX: usize = 8;
@@ -15,6 +15,8 @@ pub struct Witness {
     has_heard_standby: bool,
     words: Vec<Attempt>,
     is_dismissed: bool,
+    /// The latest that has asked for a lease.
+    seat: Seat,
 }
 
 impl Witness {
@@ -26,26 +28,34 @@ impl Witness {
             has_heard_standby: false,
             words: Vec::new(),
             is_dismissed: false,
+            seat: 0,
         }
+    }
+
+    /// The row may have gone back to before a word. So it takes this name, and renews nothing until the
+    /// standby has echoed that, which one that has rescued never does.
+    #[must_use]
+    pub fn doubted(self, nonce: Nonce) -> Self {
+        Self { nonce, has_heard_standby: false, ..self }
     }
 
     /// The row after `question`.
     pub fn handle<W>(mut self, question: &Question<W>) -> Self {
         match question {
-            Question::Renew { standing, echo }
+            Question::Renew { standing, echo, seat }
                 if self.has_heard_authority || *echo == Some(self.nonce) =>
             {
                 // A row before this one may have stored the dismissal, whatever words are out now.
                 let is_first = self.words.is_empty() || !self.has_heard_authority;
                 self.is_dismissed |= *standing == Standing::Dismissing && is_first;
-                self.has_heard_authority = true;
+                (self.has_heard_authority, self.seat) = (true, self.seat.max(*seat));
             }
-            Question::Fence { attempt, release, echo, .. }
+            Question::Fence { attempt, release, echo, seat, .. }
                 if self.has_heard_standby || *echo == Some(self.nonce) =>
             {
                 self.words.retain(|it| !release.contains(it));
                 // It may likewise have given the word.
-                let is_first = !self.is_dismissed || !self.has_heard_standby;
+                let is_first = !self.is_dismissed && *seat >= self.seat || !self.has_heard_standby;
                 let is_new =
                     |it: &Attempt| !self.words.contains(it) && self.words.len() < WORDS_MAX;
                 self.words.extend(attempt.filter(|it| is_first && is_new(it)));
@@ -60,6 +70,11 @@ impl Witness {
     pub fn answer<W>(&self, question: &Question<W>) -> Answer {
         match question {
             Question::Fence { .. } if !self.has_heard_standby => Answer::Who(self.nonce),
+            Question::Fence { attempt: Some(attempt), seat, .. }
+                if *seat < self.seat && !self.words.contains(attempt) =>
+            {
+                Answer::Refused
+            }
             Question::Fence { .. } => Answer::Words {
                 attempts: self.words.clone(),
                 are_binding: self.has_heard_authority && !self.is_dismissed,

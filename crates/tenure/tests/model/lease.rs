@@ -117,14 +117,17 @@ impl World {
     /// All that the two rows want asked, and stored.
     fn outputs(&self) -> (Vec<(Line, Question<usize>)>, Vec<Late>) {
         let (mut questions, mut inputs) = (Vec::new(), Vec::new());
-        let wish = (self.wanted.as_ref(), self.is_appointed);
+        // It rises with each handoff, of which the standby hears at once.
+        let seat = (u8::MAX - self.budget.handoffs).into();
+        let wish = (self.wanted.as_ref(), self.is_appointed, seat);
         for output in self.holder.iter().flat_map(|it| it.poll(wish, self.heard_by(false))) {
             match output {
                 Output::Ask(party, question) => questions.push(((false, party), question)),
                 Output::Store(input) => inputs.push(Late::AtAuthority(input)),
             }
         }
-        for output in self.standby.iter().flat_map(|it| it.poll(!self.is_told, self.heard_by(true)))
+        for output in
+            self.standby.iter().flat_map(|it| it.poll((!self.is_told, seat), self.heard_by(true)))
         {
             match output {
                 Output::Ask(party, question) => questions.push(((true, party), question)),
@@ -163,7 +166,7 @@ impl World {
         // Of the question only the asker's name is ever read, and the standby reads no age.
         heard.question = match heard.question {
             Question::Fence { asker, .. } => {
-                Question::Fence { asker, attempt: None, release: Vec::new(), echo: None }
+                Question::Fence { asker, attempt: None, release: Vec::new(), echo: None, seat: 0 }
             }
             _ => Question::Peek,
         };

@@ -5,7 +5,7 @@ use guildhall_tenure::loss::{Facts, Loss, Refusal, Risk, Seat, Step};
 use crate::search::{Model, search};
 
 /// No try takes more: one of each that reports back, and the last.
-const STEPS_MAX: u8 = 5;
+const STEPS_MAX: u8 = 6;
 
 #[derive(Clone, Hash)]
 struct World {
@@ -14,6 +14,7 @@ struct World {
     facts: Facts,
     /// What has truly happened.
     has_heard: bool,
+    is_alone: bool,
     is_fenced: bool,
     /// The facts on which a loss was stored.
     stored: Option<Facts>,
@@ -22,7 +23,7 @@ struct World {
 }
 
 fn all_facts() -> impl Iterator<Item = Facts> {
-    let seats = [Seat::Authority, Seat::Standby, Seat::Target, Seat::Chosen];
+    let seats = [Seat::Authority, Seat::Standby, Seat::Other, Seat::Chosen];
     let flaws = [None, Some(Refusal::OtherBranch), Some(Refusal::Torn)];
     let with = move |seat, flaw| {
         (0..16).map(move |bits| {
@@ -40,7 +41,7 @@ impl Model for World {
     fn steps(&self) -> Vec<(Self::Step, Self)> {
         let step = self.loss.poll(&self.facts);
         let ends: &[bool] = match step {
-            Step::Ask | Step::Fence | Step::Show => &[true, false],
+            Step::Ask | Step::Watch | Step::Fence | Step::Show => &[true, false],
             Step::Store => &[true],
             Step::Begin | Step::Declare | Step::Refuse(_) => &[],
         };
@@ -48,6 +49,7 @@ impl Model for World {
             let mut after = Self { facts, steps: self.steps + 1, ..self.clone() };
             after.loss.handle(step, has_succeeded);
             after.has_heard |= step == Step::Ask && has_succeeded;
+            after.is_alone |= step == Step::Watch && has_succeeded;
             after.is_fenced |= step == Step::Fence && has_succeeded;
             after.is_shown |= step == Step::Show && has_succeeded;
             after.stored = after.stored.or((step == Step::Store).then_some(self.facts));
@@ -63,8 +65,9 @@ impl Model for World {
         let is_sound = facts.has_right && !facts.is_disputed && facts.flaw.is_none();
         let has_word = match facts.seat {
             Seat::Standby => self.is_fenced,
-            Seat::Target => false,
-            Seat::Authority | Seat::Chosen => self.has_heard,
+            Seat::Other => false,
+            Seat::Authority => self.has_heard && self.is_alone,
+            Seat::Chosen => self.has_heard,
         };
         let faults = [
             (self.steps >= STEPS_MAX, "the try goes on for ever"),
@@ -99,6 +102,7 @@ fn from_any_facts_and_through_any_change_of_them() {
                 risk,
                 facts,
                 has_heard: false,
+                is_alone: false,
                 is_fenced: false,
                 stored,
                 is_shown: false,

@@ -293,6 +293,10 @@ impl Driver {
             .misdated(self.local.shard().log.now(), &self.local.shard().misdated());
         misdated.extend((target_lead_s > 0).then(|| Misdated::everything(target_lead_s)));
         let (tenure, attempt) = (self.local.id.next(), self.number);
+        let rows = self.local.shard().view().waypoints.of(tenure.group);
+        if !rows.is_empty() {
+            self.call(PeerRequest::Waypoints { tenure, attempt, rows }).await?;
+        }
         let (own, mut ancestry) = (&self.group.tenure, self.group.final_ancestry());
         ancestry.entrustment = Some(own.chain.entrust(self.attempt.target.server, &own.key));
         let answer =

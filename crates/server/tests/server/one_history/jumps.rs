@@ -2,7 +2,9 @@
 
 use guildhall_client::{Event, Group, View};
 use guildhall_protocol::verify::Commit;
-use guildhall_protocol::{Content, Policy, Refusal, Setting, StreamId, TailMode, Window};
+use guildhall_protocol::{
+    Addressed, Content, Frame, Policy, Refusal, Setting, StreamId, TailMode, Window,
+};
 use guildhall_testhost::World;
 
 use crate::harness::*;
@@ -107,6 +109,8 @@ fn only_an_unclean_stop_of_all_replicas_makes_a_jump_and_only_in_streams_that_ar
         site.stop_all().await;
         site.start_all().await;
         scene.say("again").await;
+        // No entry from before the cuts can make this one.
+        sleep(seconds(300)).await;
         let younger = scene.circle(&[]).await;
         scene.repeat(younger, "new", 1).await;
         for (stream, count) in [(scene.stream, 1), (circle, 0), (younger, 0)] {
@@ -250,4 +254,71 @@ fn a_member_who_holds_what_a_jump_has_passed_over_is_told_of_its_loss_and_goes_o
             reader.group.send_text(scene.stream, "again").await.unwrap();
         });
     }
+}
+
+/// K1800
+#[test]
+fn two_disks_that_go_back_while_the_third_replica_runs_on_use_no_position_twice() {
+    // The third may lead, and may have been voted out by the time of the snapshot.
+    for (third, cut_for_s) in [0, 1, 2].into_iter().flat_map(|it| [(it, 0), (it, 10)]) {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let site = &scene.first;
+            let (others, wire) = (site.replicas().filter(|it| *it != third), scene.wire(None));
+            let others = Vec::from_iter(others);
+            site.settle().await;
+            for &replica in &others {
+                scene.world.cut(site.node(replica).address(), site.node(third).address());
+            }
+            sleep(seconds(cut_for_s)).await;
+            let disks = site.back_up();
+            sleep(seconds(10)).await;
+            let position = scene.say("saved").await;
+            for &replica in &others {
+                site.crash(replica);
+                site.node(replica).disk().restore(&disks[replica]);
+            }
+            scene.world.heal();
+            // It goes to the third as soon as that takes any.
+            let request =
+                wire.submit(vec![wire.entry(&key_of("owner"), scene.stream, text("another"))]);
+            let write = async {
+                while !matches!(wire.call((site, third), &request).await, Frame::Verdicts(_)) {
+                    sleep(ms(1)).await;
+                }
+            };
+            tokio::join!(site.start_all(), write);
+            let reader = scene.member().await;
+            let commits = history(&reader.group, scene.stream).await;
+            assert_eq!(texts(&commits), ["another"]);
+            assert!(!positions(&commits).contains(&position), "{third}, {cut_for_s}");
+        });
+    }
+}
+
+#[test]
+fn a_circle_that_is_made_again_by_the_same_entry_after_a_rollback_uses_no_position_twice() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (site, wire, user) = (&scene.first, scene.wire(None), scene.member().await);
+        site.settle().await;
+        let disks = site.back_up();
+        let profile = <_>::default();
+        let create = Content::Create { name: "again".into(), history: Policy::Full, profile };
+        let entry = wire.entry(&user.key, StreamId::ZERO, create).entry;
+        let (circle, mut seen) = (entry.circle(wire.group), Vec::new());
+        let create = Addressed { stream: circle, entry };
+        for text in ["one", "other"] {
+            while !matches!(
+                wire.call((site, 0), &wire.submit(vec![create.clone()])).await,
+                Frame::Verdicts(_)
+            ) {
+                sleep(ms(100)).await;
+            }
+            let device = user.group.client().invited(&scene.link);
+            seen.push(device.send_text(circle, text).await.unwrap().position());
+            site.restore(&disks).await;
+        }
+        assert_ne!(seen[0], seen[1]);
+    });
 }

@@ -61,14 +61,23 @@ fn so_does_a_witness_that_only_the_polling_replica_cannot_reach() {
 
 #[test]
 fn with_both_dead_it_goes_on_when_one_returns_or_the_owner_or_the_operator_says_so() {
-    for way in 0..3 {
+    for way in 0..4 {
         run(async {
             let (scene, sites) = guarded().await;
+            if way == 0 {
+                sites[0].stop_all().await;
+            }
             sites.iter().for_each(Site::crash_all);
             sleep(seconds(30)).await;
             assert!(scene.owner.snapshot().await.is_err());
             match way {
                 0 => sites[0].start_all().await,
+                // After a crash its disks may be a snapshot's, so it must hear the other first.
+                3 => {
+                    sites[0].start_all().await;
+                    assert!(scene.owner.snapshot().await.is_err());
+                    sites[1].start_all().await;
+                }
                 1 => scene.owner.dismiss_standby_risking_fork().await.unwrap(),
                 _ => scene.first.server(0).confirm_silence().await.unwrap(),
             }

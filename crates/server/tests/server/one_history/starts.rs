@@ -187,7 +187,6 @@ fn a_witness_that_speaks_another_version_stops_no_group() {
 }
 
 #[test]
-#[should_panic(expected = "K1222: the former server gave a receipt")]
 fn a_witness_that_speaks_another_version_exposes_a_forgotten_handoff() {
     use crate::reachable::versions::{Later, upgrade};
     let is_fooled = async |is_upgraded| {

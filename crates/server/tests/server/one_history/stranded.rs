@@ -41,7 +41,7 @@ async fn abandon_and_restore(scene: &Scene) -> Site {
 }
 
 async fn reopen_at_source(scene: &Scene, owner: &Group) {
-    let tenure = owner.reopen(Some(&scene.first.hint())).await.unwrap();
+    let tenure = owner.reopen_risking_fork(Some(&scene.first.hint())).await.unwrap();
     assert_eq!(
         (tenure.number, tenure.copied.is_some(), tenure.server),
         (2, true, scene.first.key())

@@ -607,3 +607,130 @@ fn a_rescue_of_one_servers_groups_leaves_those_that_it_has_handed_on() {
         scene.say("the target goes on").await;
     });
 }
+
+/// K1820
+#[test]
+fn the_owner_goes_back_to_an_earlier_copy_only_if_she_takes_the_risk() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (home, second) = (scene.home("home").await, scene.site("second").await);
+        scene.join(&scene.resident(&home).await).await;
+        // The source keeps its copy until all three have the group.
+        second.crash(2);
+        scene.owner.hand_off(&second.hint()).await.unwrap();
+        let local = scene.member().await;
+        for site in [&scene.first, &home] {
+            part(&scene, &second, site);
+            site.each(|node| scene.world.cut(local.node.address(), node.address()));
+        }
+        second.each(|node| scene.world.cut("owner:0", node.address()));
+        let refused = scene.owner.reopen(Some(&scene.first.hint())).await;
+        assert_eq!(refused.err(), Some(Error::Stopped { server: scene.first.key() }));
+        local.group.send_text(scene.stream, "saved").await.unwrap();
+        assert_eq!(scene.owner.chain().unwrap().current().server, second.key());
+        second.crash_all();
+        scene.owner.reopen_risking_fork(Some(&scene.first.hint())).await.unwrap();
+    });
+}
+
+/// K1593
+#[test]
+fn a_witness_or_a_standby_that_goes_back_with_no_witness_of_its_own_renews_nothing() {
+    for is_witness in [true, false] {
+        run(async {
+            let it = Three::new().await;
+            let (wire, site) =
+                (it.scene.wire(None), [&it.standby, &it.witness][usize::from(is_witness)]);
+            sleep(seconds(30)).await;
+            let disks = site.back_up();
+            [&it.scene.first, &it.home].into_iter().for_each(|site| it.estrange(site));
+            it.scene.owner.rescue(None).await.unwrap();
+            site.crash_all();
+            if !is_witness {
+                it.scene.world.heal();
+                [&it.scene.first, site]
+                    .into_iter()
+                    .for_each(|site| part(&it.scene, site, &it.home));
+            }
+            site.restore(&disks).await;
+            for round in 0..10 {
+                sleep(seconds(3)).await;
+                assert!(!confirms(&it.scene, &wire, 0).await, "{is_witness}, {round}");
+            }
+        });
+    }
+}
+
+#[test]
+fn a_witness_that_restarts_in_good_order_renews_beside_a_dead_standby() {
+    run(async {
+        let it = Three::new().await;
+        it.standby.crash_all();
+        it.witness.stop_all().await;
+        it.witness.start_all().await;
+        sleep(seconds(30)).await;
+        it.scene.say("served").await;
+    });
+}
+
+/// A standby that has rescued, and one that has not, refuse another version of the wire alike.
+#[test]
+#[should_panic(expected = "K1770: both servers give receipts")]
+fn a_server_stops_once_a_standby_that_speaks_another_version_has_rescued() {
+    use crate::reachable::versions::{Later, upgrade};
+    run(async {
+        let it = Three::new().await;
+        let wire = it.scene.wire(None);
+        // As 0.6.0 does, it tells no server of this release, and goes on with nobody's word.
+        [&it.scene.first, &it.home].into_iter().for_each(|site| it.estrange(site));
+        part(&it.scene, &it.standby, &it.witness);
+        it.scene.owner.rescue_risking_fork(None).await.unwrap();
+        upgrade(&it.standby, Later::Incompatible);
+        sleep(seconds(30)).await;
+        assert!(!confirms(&it.scene, &wire, 0).await, "K1770: both servers give receipts");
+    });
+}
+
+/// K2143
+#[test]
+fn a_witness_that_is_no_home_gives_no_word_against_a_server_that_has_handed_the_group_on() {
+    for is_risked in [false, true] {
+        run(async {
+            let it = Three::new().await;
+            let (scene, target) = (&it.scene, it.scene.site("target").await);
+            name_witness(&target, &it.witness);
+            scene.owner.sign_rescue_ahead().await.unwrap();
+            sleep(seconds(2)).await;
+            [&scene.first, &target, &it.home]
+                .into_iter()
+                .for_each(|site| part(scene, site, &it.standby));
+            it.standby.each(|node| scene.world.cut("owner:0", node.address()));
+            scene.owner.hand_off(&target.hint()).await.unwrap();
+            scene.first.crash_all();
+            sleep(seconds(3)).await;
+            let outcomes = it.standby.server(0).rescue(scene.first.key(), is_risked).await.unwrap();
+            assert_eq!(outcomes, [(scene.owner.id(), Reopening::HandedOn)]);
+            scene.say("the target goes on").await;
+        });
+    }
+}
+
+/// K2142
+#[test]
+fn a_backup_from_before_the_standbys_lease_is_not_reopened_while_that_is_cut_off() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (standby, witness) = (scene.site("standby").await, scene.home("witness").await);
+        let (_home, site) = (add_witness(&scene, "home").await, &scene.first);
+        let keeper = Keeper::new(&scene.world, "keeper", site);
+        keeper.back_up().await.unwrap();
+        name_witness(site, &witness);
+        scene.owner.set_standby(Some(&standby.hint())).await.unwrap();
+        sleep(seconds(5)).await;
+        part(&scene, site, &standby);
+        keeper.restore(site, &[0]).await;
+        let refused = scene.owner.reopen(Some(&site.hint())).await;
+        assert_eq!(refused.err(), Some(Error::Stopped { server: site.key() }));
+        scene.owner.reopen_risking_fork(Some(&site.hint())).await.unwrap();
+    });
+}

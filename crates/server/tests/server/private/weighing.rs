@@ -9,6 +9,7 @@ use guildhall_testhost::Uplink;
 use crate::harness::*;
 use crate::saved::standbys::Guarded;
 use crate::stage::part;
+use guildhall_server::Reopening;
 
 /// How long the owner waits for a handoff at 10 Mbit/s, if a circle that they are not in has so many messages.
 async fn handoff_time(messages: usize) -> Duration {
@@ -78,7 +79,11 @@ fn no_refusal_in_another_circle_shows_it() {
 
 /// Whether `site` says that the group cannot go on from a copy there.
 async fn refuses_the_owners_order(scene: &Scene, site: &Site) -> bool {
-    let chain = scene.owner.chain().unwrap();
+    refuses_order_of(scene, &scene.owner, site).await
+}
+
+async fn refuses_order_of(scene: &Scene, owner: &guildhall_client::Group, site: &Site) -> bool {
+    let chain = owner.chain().unwrap();
     let order = key_of("owner").sign(chain.loss_order(site.key()));
     let (chain, choice) = (chain.part(0, None), CopyChoice::Named);
     let request = reopening(chain, order, choice);
@@ -126,4 +131,44 @@ fn a_former_standby_answers_the_owner_alike_whatever_a_hidden_circle_has_lost() 
         without == with,
         "K1104: a former standby showed that a hidden circle had lost commits"
     );
+}
+
+#[test]
+fn so_does_one_whose_copy_is_of_a_beaten_branch() {
+    let [without, with] = [false, true].map(|has_circle| {
+        run(async {
+            let Guarded { scene, standby, member, home } = &Guarded::new().await;
+            let keeper = Keeper::new(&scene.world, "kept", &scene.first);
+            keeper.back_up().await.unwrap();
+            let owner = scene.owner.client().restore(scene.owner.state());
+            scene.owner.set_standing_order(false).await.unwrap();
+            if has_circle {
+                member.group.create_circle("hidden", Policy::Full).await.unwrap();
+            }
+            sleep(seconds(5)).await;
+            for site in [standby, home] {
+                part(scene, &scene.first, site);
+                site.each(|node| scene.world.cut("owner:0", node.address()));
+            }
+            keeper.restore(&scene.first, &[0]).await;
+            // It has begun, but waits for its lease.
+            owner.reopen_risking_fork(Some(&scene.first.hint())).await.unwrap_err();
+            scene.first.server(0).confirm_silence().await.unwrap();
+            scene.world.heal();
+            sleep(seconds(90)).await;
+            owner.settle(&scene.first.hint()).await.unwrap();
+            sleep(seconds(90)).await;
+            assert_eq!(standby.status(0).superseded_groups.len(), usize::from(has_circle));
+            scene.first.crash_all();
+            let is_plain = refuses_order_of(scene, &owner, standby).await;
+            let answer = owner.reopen_risking_fork(Some(&standby.hint())).await.map(drop);
+            if has_circle {
+                sleep(seconds(1)).await;
+                let reopened = standby.server(0).reopen_group(owner.id(), true).await.unwrap();
+                assert!(matches!(reopened[..], [(_, Reopening::Reopened { .. })]), "{reopened:?}");
+            }
+            (is_plain, answer)
+        })
+    });
+    assert_eq!(without, with);
 }

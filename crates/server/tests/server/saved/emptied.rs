@@ -36,3 +36,24 @@ fn it_takes_no_group_once_a_witness_has_shown_that_until_its_operator_insists() 
         assert!(receipt.header().tenure == 1 && !site.status(0).is_emptied);
     });
 }
+
+#[test]
+fn so_it_does_if_it_has_taken_a_group_before_it_meets_the_witness() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (site, home) = (&scene.first, scene.home("home").await);
+        scene.join(&scene.resident(&home).await).await;
+        sleep(seconds(60)).await;
+        site.crash_all();
+        site.each(|node| node.disk().wipe());
+        sleep(seconds(5)).await;
+        site.start_all().await;
+        let found = async || scene.owner.client().found(&site.hint(), "Other", Policy::Full).await;
+        let early = found().await.unwrap();
+        let link = early.invite(&[early.id().stream()], HOUR, None).await.unwrap();
+        scene.resident(&home).await.group.client().join(&link, &<_>::default()).await.unwrap();
+        sleep(seconds(60)).await;
+        assert!(site.statuses().iter().all(|it| it.is_emptied));
+        assert!(found().await.is_err());
+    });
+}

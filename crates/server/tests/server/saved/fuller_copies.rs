@@ -110,7 +110,7 @@ fn a_replica_and_a_backup_catch_up_once_the_group_has_gone_back_to_a_copy_that_o
             keeper.back_up().await.unwrap();
             site.crash(1);
             it.standby.crash_all();
-            owner.reopen(Some(&site.hint())).await.unwrap();
+            owner.reopen_risking_fork(Some(&site.hint())).await.unwrap();
             scene.trim_log().await;
 
             keeper.back_up().await.unwrap();
@@ -118,7 +118,7 @@ fn a_replica_and_a_backup_catch_up_once_the_group_has_gone_back_to_a_copy_that_o
             scene.through(site, 1).audit(scene.stream, 1, |_| {}).await.unwrap();
             keeper.check().await.unwrap();
             keeper.restore(site, &[0]).await;
-            owner.reopen(Some(&site.hint())).await.unwrap();
+            owner.reopen_risking_fork(Some(&site.hint())).await.unwrap();
             scene.audit().await;
         });
     }
@@ -139,7 +139,7 @@ fn going_back_to_a_copy_whose_messages_have_expired_takes_no_former_name_or_topi
         sleep(seconds(120)).await;
         assert!(!holds(site, "EXPIRED"));
         it.standby.crash_all();
-        owner.reopen(Some(&site.hint())).await.unwrap();
+        owner.reopen_risking_fork(Some(&site.hint())).await.unwrap();
         sleep(seconds(120)).await;
         assert!(holds(site, "FORMER name") && holds(site, "FORMER topic"), "nobody purged them");
         scene.audit().await;
@@ -209,7 +209,7 @@ fn nor_does_it_take_any_of_more_former_names_than_a_loss_has_ranges() {
         owner.set(scene.stream, Setting::RetentionS(Some(5))).await.unwrap();
         sleep(seconds(120)).await;
         it.standby.crash_all();
-        owner.reopen(Some(&site.hint())).await.unwrap();
+        owner.reopen_risking_fork(Some(&site.hint())).await.unwrap();
         sleep(seconds(120)).await;
         assert!(!holds(site, "EXPIRED") && holds(site, "name 2098;"));
     });
@@ -231,7 +231,7 @@ fn a_stopped_copy_erases_its_present_topic_once_its_successor_purges_that_and_ca
         keeper.back_up().await.unwrap();
         it.standby.crash_all();
         keeper.restore(site, &[0]).await;
-        owner.reopen(Some(&site.hint())).await.unwrap();
+        owner.reopen_risking_fork(Some(&site.hint())).await.unwrap();
         assert_eq!(texts(&history(owner, scene.stream).await).last().unwrap(), "only here");
         scene.member().await;
         let _third = scene.hand_off("third").await;
@@ -279,7 +279,7 @@ fn a_group_goes_back_to_the_copy_of_a_target_that_a_reopening_passed_over() {
         sleep(seconds(120)).await;
         assert_eq!(target.status(0).superseded_groups, [scene.owner.id()]);
         scene.first.crash_all();
-        scene.owner.reopen(Some(&target.hint())).await.unwrap();
+        scene.owner.reopen_risking_fork(Some(&target.hint())).await.unwrap();
         let texts = texts(&history(&scene.owner, scene.stream).await);
         assert_eq!(texts.last().unwrap(), "AFTER THE BACKUP");
         scene.audit().await;
@@ -304,7 +304,7 @@ fn a_stopped_copy_erases_a_channels_present_name_once_its_successor_purges_that_
         keeper.back_up().await.unwrap();
         it.standby.crash_all();
         keeper.restore(site, &[0]).await;
-        owner.reopen(Some(&site.hint())).await.unwrap();
+        owner.reopen_risking_fork(Some(&site.hint())).await.unwrap();
         assert_eq!(texts(&history(owner, channel).await), ["news"]);
         let _third = scene.hand_off("third").await;
         scene.audit().await;
@@ -358,7 +358,7 @@ fn a_stopped_copy_erases_more_purged_ranges_than_one_commit_can_list_and_can_sti
         sleep(seconds(120)).await;
         assert!(!holds(site, "REGRETTED"), "the stopped copy keeps purged texts");
         it.standby.crash_all();
-        owner.reopen(Some(&site.hint())).await.unwrap();
+        owner.reopen_risking_fork(Some(&site.hint())).await.unwrap();
         let texts = texts(&history(&it.member.group, scene.stream).await);
         assert_eq!(texts.iter().filter(|it| *it == "kept").count(), 17 * 128);
         let _third = scene.hand_off("third").await;

@@ -115,7 +115,7 @@ fn a_stopped_copy_erases_what_its_successor_purges_and_can_still_go_on() {
         keeper.back_up().await.unwrap();
         it.standby.crash_all();
         keeper.restore(&scene.first, &[0]).await;
-        owner.reopen(Some(&scene.first.hint())).await.unwrap();
+        owner.reopen_risking_fork(Some(&scene.first.hint())).await.unwrap();
         assert_eq!(texts(&history(owner, scene.stream).await).last().unwrap(), "only here");
         assert_eq!(texts(&history(owner, circle).await), ["kept"]);
         scene.audit().await;
@@ -177,7 +177,7 @@ fn a_standby_whose_branch_is_overruled_keeps_its_copy_follows_purges_and_can_be_
     run(async {
         let scene = Scene::new(Policy::Full).await;
         let (standby, _home, regretted) = fork_before_the_naming(&scene).await;
-        scene.owner.reopen(Some(&scene.first.hint())).await.unwrap();
+        scene.owner.reopen_risking_fork(Some(&scene.first.hint())).await.unwrap();
         scene.owner.retract(scene.stream, regretted).await.unwrap();
         show(&scene, &standby, scene.owner.chain().unwrap().part(0, None)).await;
         scene.owner.set_standby(Some(&standby.hint())).await.unwrap();
@@ -285,7 +285,7 @@ fn a_group_goes_back_to_the_copy_of_a_standby_that_a_reopening_passed_over() {
         let lost = scene.say("from the backup on").await;
         sleep(seconds(30)).await;
         scene.first.crash_all();
-        scene.owner.reopen(Some(&it.standby.hint())).await.unwrap();
+        scene.owner.reopen_risking_fork(Some(&it.standby.hint())).await.unwrap();
         let texts = texts(&history(&it.member.group, scene.stream).await);
         assert_eq!(texts.last().unwrap(), "AFTER THE BACKUP");
         assert!(scene.say("back").await > lost);
@@ -325,7 +325,7 @@ fn a_standby_of_a_branch_that_is_settled_away_keeps_its_copy_follows_purges_and_
         assert!(holds(&other, "ON THE LEFT BRANCH"));
         assert!(!holds(&other, "REGRETTED"));
         standby.crash_all();
-        scene.owner.reopen(Some(&other.hint())).await.unwrap();
+        scene.owner.reopen_risking_fork(Some(&other.hint())).await.unwrap();
         let texts = texts(&history(&scene.owner, scene.stream).await);
         assert_eq!(texts.last().unwrap(), "ON THE LEFT BRANCH");
     });

@@ -167,6 +167,7 @@ fn a_rescue_takes_the_copy_that_was_promised_and_not_the_spare_beside_it() {
         part(scene, &scene.first, &it.standby);
         // A call that is still on its way at the healing would bring the topic before its purge.
         sleep(seconds(60)).await;
+        it.ask_for_no_cuts();
         let mut topics = Vec::new();
         for topic in ["rude", "better"] {
             let set = Content::Set(Setting::Topic(topic.into()));

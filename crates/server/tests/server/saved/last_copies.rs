@@ -55,7 +55,7 @@ fn a_released_copy_is_reopened_although_its_target_had_begun() {
                 keeper.restore(&scene.first, &[0]).await;
             }
             assert_eq!(scene.first.server(0).reopen(true).await, Ok(vec![]));
-            let tenure = scene.owner.reopen(Some(&scene.first.hint())).await.unwrap();
+            let tenure = scene.owner.reopen_risking_fork(Some(&scene.first.hint())).await.unwrap();
             assert_eq!((tenure.number, tenure.server), (2, scene.first.key()));
             assert!(has_text(&scene, "before").await);
             scene.audit().await;
@@ -70,7 +70,7 @@ fn a_source_keeps_the_last_copy_of_a_group_that_was_deleted_as_it_arrived() {
         delete_group(&target).await;
         target.start(2).await;
         sleep(seconds(400)).await;
-        scene.owner.reopen(Some(&scene.first.hint())).await.unwrap();
+        scene.owner.reopen_risking_fork(Some(&scene.first.hint())).await.unwrap();
         assert!(has_text(&scene, "before").await);
     });
 }
@@ -82,7 +82,7 @@ fn the_last_copy_is_not_dropped_for_an_authority_that_has_deleted_the_group() {
         delete_group(standby).await;
         sleep(seconds(1)).await;
         assert!(scene.first.server(0).drop_stopped(scene.owner.id()).await.is_err());
-        scene.owner.reopen(Some(&scene.first.hint())).await.unwrap();
+        scene.owner.reopen_risking_fork(Some(&scene.first.hint())).await.unwrap();
         assert!(has_text(scene, "only in the old copy").await);
     });
 }
@@ -107,7 +107,7 @@ fn an_unfinished_copy_hides_no_whole_one_and_goes_at_the_reopening() {
                 scene.owner.hand_off(&second.hint()).await.unwrap();
             }
             second.crash_all();
-            scene.owner.reopen(Some(&scene.first.hint())).await.unwrap();
+            scene.owner.reopen_risking_fork(Some(&scene.first.hint())).await.unwrap();
             assert!(has_text(scene, "only in the old copy").await);
             sleep(seconds(1)).await;
             assert!(!scene.first.is_in_phase("standby"));

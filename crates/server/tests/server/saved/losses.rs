@@ -441,7 +441,7 @@ fn an_owner_reopens_at_a_former_server_and_the_last_stands_down() {
         second.crash_all();
         scene.first.restore(&backup).await;
         assert_eq!(reopen(&scene.first, true).await, Reopening::Elsewhere { server: second.key() });
-        let tenure = scene.owner.reopen(Some(&scene.first.hint())).await.unwrap();
+        let tenure = scene.owner.reopen_risking_fork(Some(&scene.first.hint())).await.unwrap();
         assert_eq!(
             (tenure.number, tenure.copied.is_some(), tenure.server),
             (2, true, scene.first.key())

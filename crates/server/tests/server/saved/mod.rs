@@ -43,6 +43,7 @@ pub mod stored_losses;
 mod strays;
 mod superseded;
 pub mod swept_history;
+mod trials;
 mod whole_backups;
 pub mod writers;
 pub mod wrong_directories;

@@ -1,7 +1,7 @@
 //! A standby that comes back with little room, or on old disks.
 
 use guildhall_host::Route;
-use guildhall_protocol::{Card, Policy};
+use guildhall_protocol::{Card, Policy, Setting};
 use guildhall_server::peers::{Heard, PeerFrame, PeerRequest, TenureId};
 
 use crate::harness::*;
@@ -34,27 +34,38 @@ fn a_standby_with_room_for_one_copy_catches_up_after_a_burst() {
 #[test]
 fn a_standby_with_room_for_one_copy_catches_up_after_a_burst_in_two_streams() {
     lift_quotas();
-    run(async {
-        let (scene, standby) = scene_with_standby_of(112).await;
-        for _ in 0..30 {
-            sleep(seconds(1)).await;
-            scene.repeat(scene.stream, &"x".repeat(50_000), 20).await;
-        }
-        sleep(seconds(60)).await;
-        assert!(is_level(&scene).await);
-        part(&scene, &scene.first, &standby);
-        sleep(seconds(60)).await;
-        let circle = scene.owner.create_circle("other", Policy::Full).await.unwrap();
-        for stream in [scene.stream, circle].repeat(3) {
-            scene.repeat(stream, &"x".repeat(50_000), 60).await;
-        }
-        scene.trim_log().await;
-        scene.first.crash_all();
-        scene.first.start_all().await;
-        scene.world.heal();
-        sleep(seconds(180)).await;
-        assert!(is_level(&scene).await, "the standby stays behind");
-    });
+    for is_handed_off in [false, true] {
+        run(async {
+            let (scene, standby) = scene_with_standby_of(112).await;
+            for _ in 0..30 {
+                sleep(seconds(1)).await;
+                scene.repeat(scene.stream, &"x".repeat(50_000), 20).await;
+            }
+            sleep(seconds(60)).await;
+            assert!(is_level(&scene).await);
+            part(&scene, &scene.first, &standby);
+            sleep(seconds(60)).await;
+            let circle = scene.owner.create_circle("other", Policy::Full).await.unwrap();
+            for stream in [scene.stream, circle].repeat(3) {
+                scene.repeat(stream, &"x".repeat(50_000), 60).await;
+            }
+            scene.trim_log().await;
+            scene.first.crash_all();
+            scene.first.start_all().await;
+            let _second = match is_handed_off {
+                true => {
+                    standby.each(|node| node.pause());
+                    let second = scene.hand_off("second").await;
+                    standby.each(|node| node.resume());
+                    Some(second)
+                }
+                false => None,
+            };
+            scene.world.heal();
+            sleep(seconds(180)).await;
+            assert!(is_level(&scene).await, "the standby stays behind");
+        });
+    }
 }
 
 #[test]
@@ -131,5 +142,33 @@ fn a_standby_that_has_missed_a_run_of_renewals_needs_no_second_copy() {
         };
         assert!(timeout(seconds(40), watch).await.is_err(), "it has begun a second copy");
         assert!(is_level(&scene).await);
+    });
+}
+
+/// K935
+#[test]
+fn a_standby_with_room_for_one_copy_catches_up_with_a_topic_that_is_purged_much_later() {
+    lift_quotas();
+    run(async {
+        let (scene, standby) = scene_with_standby_of(112).await;
+        let is_level = async || {
+            scene.owner.standby().await.unwrap().unwrap().lag.is_some_and(|lag| lag < seconds(30))
+        };
+        let write = async |count| {
+            for _ in 0..count {
+                sleep(seconds(1)).await;
+                write_mb(&scene, scene.stream, 1).await;
+            }
+        };
+        write(30).await;
+        sleep(seconds(60)).await;
+        assert!(is_level().await);
+        part(&scene, &scene.first, &standby);
+        let topic = scene.owner.set(scene.stream, Setting::Topic("regretted".into())).await;
+        write(18).await;
+        scene.owner.retract(scene.stream, topic.unwrap().position()).await.unwrap();
+        scene.world.heal();
+        sleep(seconds(180)).await;
+        assert!(is_level().await, "K935: the standby stays behind");
     });
 }

@@ -1,8 +1,11 @@
 //! A standby: naming it, what it keeps, a handoff to it, and a rescue.
 
+use bytes::Bytes;
+use futures::StreamExt;
 use guildhall_client::{Error, Options};
 use guildhall_flow::LEASE_END;
 use guildhall_protocol::*;
+use guildhall_server::peers::{Heard, PeerFrame, PeerRequest};
 use guildhall_server::{Doubt, Reopening};
 
 use crate::harness::*;
@@ -34,6 +37,27 @@ impl Guarded {
 
     pub async fn lag_s(&self) -> Option<u64> {
         self.scene.owner.standby().await.unwrap().unwrap().lag.map(|lag| lag.as_secs())
+    }
+
+    /// Has the source send no early cuts, as if all had come in one second that it cannot divide.
+    pub fn ask_for_no_cuts(&self) {
+        let alter = |frame: Bytes| match Heard::from_prefixed(&frame) {
+            Some(Heard::Peer(mut answer)) => {
+                if let PeerFrame::Following { is_whole, .. }
+                | PeerFrame::Accepted { is_whole, .. } = &mut answer
+                {
+                    *is_whole = false;
+                }
+                answer.to_bytes()
+            }
+            _ => frame,
+        };
+        self.standby.alter(move |called, response| match called.peer_request() {
+            Some(PeerRequest::Follow { .. } | PeerRequest::Offer { .. }) => {
+                response.map(alter).boxed()
+            }
+            _ => response,
+        });
     }
 
     /// Destroys the first server, and rescues the group.
@@ -335,7 +359,7 @@ fn a_standby_that_is_far_behind_a_purge_can_rescue_at_every_moment_of_catching_u
             let scene = &it.scene;
             part(scene, &scene.first, &it.standby);
             sleep(seconds(60)).await;
-            // No cut may lack a topic whose purge is still to come.
+            it.ask_for_no_cuts();
             let topic = scene.owner.set(scene.stream, Setting::Topic("purged".into())).await;
             let purged = topic.unwrap().position();
             let circle = scene.owner.create_circle("other", Policy::Full).await.unwrap();

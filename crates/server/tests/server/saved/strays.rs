@@ -36,7 +36,7 @@ fn a_stopped_copy_erases_a_name_that_its_successor_purges() {
         keeper.back_up().await.unwrap();
         sites[0].crash_all();
         keeper.restore(&scene.first, &[0]).await;
-        scene.owner.reopen(Some(&scene.first.hint())).await.unwrap();
+        scene.owner.reopen_risking_fork(Some(&scene.first.hint())).await.unwrap();
         assert_eq!(texts(&history(&scene.owner, scene.stream).await), ["only here"]);
         scene.audit().await;
         let _third = scene.hand_off("third").await;
@@ -160,7 +160,7 @@ fn a_topic_in_use_that_a_loss_has_spanned_is_purged_later_and_still_verifies() {
             owner.purge(scene.stream, vec![before..before + 2; 1]).await.unwrap();
             sleep(seconds(120)).await;
             standby.crash_all();
-            owner.reopen(Some(&scene.first.hint())).await.unwrap();
+            owner.reopen_risking_fork(Some(&scene.first.hint())).await.unwrap();
             owner.purge(scene.stream, vec![before + 1..before + 2; 1]).await.unwrap();
             let _third = scene.hand_off("third").await;
             scene.audit().await;
@@ -186,7 +186,7 @@ fn a_loss_takes_no_name_that_only_a_range_has_spanned() {
         }
         sleep(seconds(120)).await;
         standby.crash_all();
-        owner.reopen(Some(&scene.first.hint())).await.unwrap();
+        owner.reopen_risking_fork(Some(&scene.first.hint())).await.unwrap();
         sleep(seconds(120)).await;
         assert!(scene.first.files_with(b"REGRETTED").is_empty());
         assert!(!scene.first.files_with(b"INNOCENT").is_empty(), "nobody has purged it");
