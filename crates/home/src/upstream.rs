@@ -32,6 +32,8 @@ pub struct Upstream {
     /// Changes about once a second during an outage. Each request that waits has a receiver.
     pub(crate) reminders: watch::Sender<Reminder>,
     requests_made: AtomicU64,
+    requests_ended: AtomicU64,
+    pub(crate) began: Instant,
     /// For the flushes of its trunk.
     pub(crate) dictionary: Mutex<Dictionary>,
     pub(crate) credit: Credit,
@@ -48,6 +50,13 @@ pub(crate) struct TrunkState {
     pub trunk: Option<u64>,
     /// Where it leads, to a sibling or not.
     pub peer: Option<Arc<str>>,
+}
+
+impl TrunkState {
+    /// Whether the trunk is open, and nothing is known against it.
+    fn is_well(&self) -> bool {
+        self.peer.is_some() && self.outage.is_none() && !self.yields
+    }
 }
 
 /// Which of the requests that wait are to ask their users to check on the authority.
@@ -77,6 +86,7 @@ struct Ending<'a>(&'a Upstream, Event);
 
 impl Drop for Ending<'_> {
     fn drop(&mut self) {
+        self.0.requests_ended.fetch_add(1, Ordering::Relaxed);
         self.0.report(self.1.clone());
     }
 }
@@ -112,6 +122,8 @@ impl Upstream {
             }),
             reminders: watch::Sender::default(),
             requests_made: AtomicU64::new(0),
+            requests_ended: AtomicU64::new(0),
+            began: Instant::now(),
             dictionary: Mutex::default(),
             credit: Credit::default(),
         };
@@ -143,6 +155,32 @@ impl Upstream {
     /// What to tell users, if the authority is out of reach.
     pub fn outage(&self) -> Option<Status> {
         self.state.borrow().outage
+    }
+
+    /// How many requests have had their turn, and no answer yet.
+    pub(crate) fn under_way(&self) -> usize {
+        let [ended, made] =
+            [&self.requests_ended, &self.requests_made].map(|it| it.load(Ordering::Relaxed));
+        made.saturating_sub(ended) as usize
+    }
+
+    pub(crate) fn is_well(&self) -> bool {
+        self.state.borrow().is_well()
+    }
+
+    /// As [`Self::call_in`], but it gives up at the first sign of trouble.
+    pub(crate) async fn call_while_well(
+        &self,
+        place: Place,
+        class: Class,
+        up: &Up,
+    ) -> Option<Bytes> {
+        let mut states = self.state.subscribe();
+        tokio::select! {
+            biased;
+            answer = Box::pin(self.call_in(place, class, up)) => answer.ok(),
+            _ = states.wait_for(|it| !it.is_well()) => None,
+        }
     }
 
     /// Whether users and siblings are to go to another of the home's replicas.

@@ -45,6 +45,7 @@ impl From<Bytes> for Answered {
 
 /// One ask on its way up.
 pub(super) struct Passing<'a> {
+    upstreams: &'a Arc<Upstreams>,
     pub upstream: &'a Upstream,
     pub class: Class,
     up: &'a Up,
@@ -59,11 +60,21 @@ pub(super) struct Passing<'a> {
 
 impl Passing<'_> {
     pub async fn send(&self, turn: Place, held: Held) -> Result<Bytes, Problem> {
-        let mut up = self.up.after(self.began.elapsed());
+        let is_read = matches!(self.class, Class::Resume(_) | Class::History(_));
+        let may_spread = is_read && suffices(&held, self.ask);
+        let spare = may_spread.then(|| self.upstreams.spare_for(self.upstream)).flatten();
+        let (mut up, sent) = (self.up.after(self.began.elapsed()), Instant::now());
         if let Up::Pass { held: named, .. } = &mut up {
             *named = Some(held);
         }
-        let answer = self.upstream.call_in(turn, self.class, &up).await;
+        let answer = match spare {
+            None => self.upstream.call_in(turn, self.class, &up).await,
+            // Only the group's own trunk waits an outage out, and tells the user of it.
+            Some(spare) => match spare.call_while_well(turn, self.class, &up).await {
+                Some(answer) => Ok(answer),
+                None => Box::pin(self.upstream.call(self.class, &up.after(sent.elapsed()))).await,
+            },
+        };
         match answer.as_ref().map(|frame| Frame::problem(frame)) {
             Ok(Some(busy @ Problem::Busy { .. })) if self.is_repeated => Err(busy),
             _ => answer,
@@ -89,8 +100,17 @@ impl Upstreams {
             return as_it_is().await;
         }
         let (began, wanted) = (Instant::now(), &request.wanted);
-        let mut passing =
-            Passing { upstream, class, up, ask, wanted, tenure, began, is_repeated: false };
+        let mut passing = Passing {
+            upstreams: self,
+            upstream,
+            class,
+            up,
+            ask,
+            wanted,
+            tenure,
+            began,
+            is_repeated: false,
+        };
         loop {
             let whole = match &ask.operation {
                 Operation::Open(open) => self.open(&passing, open).await,

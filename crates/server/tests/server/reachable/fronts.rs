@@ -61,6 +61,44 @@ fn a_stream_crosses_once_to_a_home_with_many_fronts_and_follows_a_handoff() {
 }
 
 #[test]
+fn a_crowd_of_returns_is_spread_over_the_homes_replicas_and_none_is_lost_with_a_spare() {
+    run(async {
+        let (scene, home, fronts) = home_with_fronts(1).await;
+        let light = View { tail: Some(TailMode::Messages), ..View::default() };
+        let users = join_all((0..24).map(|_| fronts.resident(&scene))).await;
+        let _stay = join_all(users.iter().map(|it| it.group.join(&scene.link, &light))).await;
+        scene.world.set_delay(ms(20), ms(20));
+        // Each replica's requests leave by its own link.
+        let links = &home.config.replicas;
+        links.iter().for_each(|it| scene.world.set_uplink(&[it], Uplink::default()));
+        let carried = || Vec::from_iter(links.iter().map(|it| scene.world.uplink_bytes(it)[0]));
+        let return_for = async |spell| {
+            let (until, light) = (Instant::now() + spell, &light);
+            let go_on = async |user: &User| {
+                while Instant::now() < until {
+                    let resumed = timeout(seconds(3), user.group.resume(light)).await;
+                    drop(resumed.expect("a return is held up").unwrap());
+                }
+            };
+            join_all(users.iter().map(go_on)).await;
+        };
+        return_for(ms(2500)).await;
+        let before = carried();
+        return_for(seconds(2)).await;
+        let shares = Vec::from_iter(carried().into_iter().zip(before).map(|(now, was)| now - was));
+        let (least, all) = (*shares.iter().min().unwrap(), shares.iter().sum::<u64>());
+        assert!(least > all / 6, "{shares:?}");
+
+        let spare = shares.iter().position(|it| *it == least).unwrap();
+        let cut = async {
+            sleep(ms(50)).await;
+            home.node(spare).pause();
+        };
+        tokio::join!(return_for(seconds(3)), cut);
+    });
+}
+
+#[test]
 fn a_front_fills_in_the_screens_and_pages_that_it_has_had_and_obeys_a_purge() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
