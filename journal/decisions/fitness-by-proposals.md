@@ -21,3 +21,16 @@ A leader with syncs of 500 ms is replaced within 2 s, whichever replica proposes
 **Wrong guesses.** At first a proposal was late after 600 ms. One sync of 900 ms then moved the lead, which a test of hiccups forbids. So it takes a second, or two slow syncs.
 A follower whose own link had just cleared then blamed its leader. So it also sends the leader a fresh probe.
 I expected the slow leader's own callers to be served throughout. Once it has handed over it must sync the new ballot, and turns them away meanwhile. They go to another replica.
+
+## A slow disk's callers
+
+A replica answers only from entries that its own disk holds, so its callers wait for a slow one, leader or not. It yielded them after four looks, a second apart.
+
+| Option | Verdict |
+|---|---|
+| Apply what is committed without waiting for the own disk | Not built. A slow follower would then cost nothing. But the leader keeps only three requests under way to it, and a checkpoint could be ahead of the log. |
+| Look four times a second | Not built. An idle server would pay for it. |
+| Turn only requests away at first, and keep the trunks | Not built. A far home needs two round trips to try elsewhere, which is longer than the sync. |
+| **The writer tells of a second slow append in a row, or of one that has taken a second** | Chosen. The replica then compares disks at once. That is the leader's own rule, so one hiccup still moves nothing. |
+
+In simulated time it yields within 1.25 s, with syncs of 500 ms or of 3 s. Rolls and trims do not count, since they are slow on any disk.
