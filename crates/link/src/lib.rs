@@ -10,12 +10,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use guildhall_flow::{CALL_LIMIT, Rtt, TIMEOUT_MIN, WAIT_LIMIT};
-use guildhall_host::{Frames, Lane, Net, NetError, Random, Route, Stage};
+use guildhall_host::{Expected, Frames, Lane, Net, NetError, Random, Route, Stage};
 use guildhall_protocol::limits::{FRAME_BYTES_MAX, STATUS_PERIOD};
 use guildhall_protocol::{DecodeError, Frame, Hint, PublicKey, decode_message};
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::call::Calling;
 pub use crate::call::{Hedge, Observer};
@@ -155,6 +155,33 @@ impl Link {
     pub fn is_busy(&self, lane: Lane) -> bool {
         let in_line_at = self.health.lock().in_line_at;
         in_line_at.is_some_and(|at| at.elapsed() < WAIT_LIMIT) || self.is_in_line(lane)
+    }
+
+    /// Beside a call: returns if no replica's host answers a dial within `limit`, and else never.
+    /// The others are dialled too once the call's own has had its `head_start`.
+    pub async fn until_unreached(&self, head_start: Duration, limit: Duration) {
+        let stages = || (0..self.addresses.len()).filter_map(|it| self.stage(it, Lane::Live));
+        let is_unreached =
+            || stages().next().is_some() && stages().all(|stage| stage == Stage::Dialling);
+        let (own, began) = (self.replica(), Instant::now());
+        sleep(head_start).await;
+        if is_unreached()
+            && let Some(mut stage) = self.net.stage(&self.addresses[own], Lane::Live)
+        {
+            for (replica, address) in self.addresses.iter().enumerate() {
+                self.health.lock().called |= 1 << replica;
+                self.net.warm(self.server.0, address, Expected::BytesPerSecond(0));
+            }
+            let connected = stage.wait_for(|stage| *stage != Stage::Dialling);
+            // It was only far, and is spared the other handshakes.
+            if timeout_at(began + limit, connected).await.is_ok_and(|it| it.is_ok()) {
+                self.keep(1 << own);
+            }
+        }
+        sleep_until(began + limit).await;
+        if !is_unreached() {
+            std::future::pending().await
+        }
     }
 
     /// Stops preferring `replica`, for a caller whose reply from it broke off or stalled.

@@ -85,16 +85,6 @@ impl Connection {
         *self.counts.stage.borrow() == Stage::Open
     }
 
-    /// Ends once its round trip is known, or it has failed.
-    pub async fn until_connected(&self) {
-        let mut stages = self.stage();
-        tokio::select! {
-            biased;
-            _ = stages.wait_for(|stage| *stage != Stage::default()) => {}
-            _ = self.opened.clone() => {}
-        }
-    }
-
     /// Ends once the peer's host has owed an acknowledgement for all of `patience`, and given no
     /// sign. A firewall that has forgotten a connection does that, and a starved process does not.
     /// The host had given `signs` when a request was sent.

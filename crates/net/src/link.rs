@@ -212,12 +212,13 @@ impl Link {
     /// do not wait for its handshake, or a far home would not have them by the switch.
     pub fn warm(self: &Arc<Self>, load: Load) {
         let (first, link) = (self.first(), Arc::downgrade(self));
+        // The connection itself is not kept, so that its dial ends with the link.
+        let (mut stages, gauge) = (first.connection.stage(), first.connection.gauge.clone());
         tokio::spawn(async move {
-            first.connection.until_connected().await;
+            stages.wait_for(|stage| *stage != Stage::Dialling).await.ok()?;
             let link = link.upgrade().filter(|it| it.stage().is_some())?;
             let round_trip = link.path.round_trip()?;
-            let [calls, stripes] =
-                warm_sizes(load.bytes, first.connection.gauge.first_window(), round_trip);
+            let [calls, stripes] = warm_sizes(load.bytes, gauge.first_window(), round_trip);
             // Those of the pause come at once.
             let sizes = [calls.max(size_for_wide(2.0 * load.wide, round_trip)), stripes];
             for (set, size) in link.sets.lock().iter_mut().zip(sizes) {

@@ -177,6 +177,38 @@ fn a_silent_hint_costs_one_second_once() {
 }
 
 #[test]
+fn a_hint_that_takes_no_connection_costs_under_half_a_second() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (member, dark) = (scene.member().await, scene.home("dark").await);
+        scene.world.set_handshake_price(4);
+        dark.each(|node| scene.world.isolate(node.address()));
+        member.group.add_hint(dark.hint());
+        let began = Instant::now();
+        member.group.snapshot().await.unwrap();
+        assert!((ms(400)..ms(500)).contains(&began.elapsed()), "{:?}", began.elapsed());
+        assert_eq!(Vec::from_iter(member.group.silences().into_keys()), [dark.hint().server]);
+    });
+}
+
+#[test]
+fn a_far_hint_is_heard_although_one_of_its_replicas_takes_no_connection() {
+    for victim in 0..3 {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let member = scene.member().await;
+            let second = hand_off_and_pretend(&scene, seconds(600), &[]).await;
+            scene.world.isolate(second.node(victim).address());
+            sleep(seconds(10)).await;
+            scene.world.set_handshake_price(4);
+            scene.world.set_queue(member.node.address(), ms(80));
+            member.group.add_hint(second.hint());
+            assert_saved(&scene, &member.group).await;
+        });
+    }
+}
+
+#[test]
 fn a_busy_writer_asks_a_hint_once_in_ten_seconds_and_through_a_home_once_in_ten_minutes() {
     for (has_home, expected) in [(false, 6), (true, 1)] {
         run(async {
