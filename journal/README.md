@@ -119,7 +119,8 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [Thin answers, and fewer bytes on a trunk](decisions/thin-answers.md)
 - [Pages that a crowd shares](decisions/shared-pages.md)
 - [Fan-out, and what a delivery costs](decisions/fan-out.md), in part superseded by [Light tails and light trunks](decisions/light-tails.md)
-- [Light tails and light trunks](decisions/light-tails.md)
+- [Light tails and light trunks](decisions/light-tails.md), in part superseded by [Gathered spot checks, and subtrees for joins](decisions/gathered-checks-and-subtrees.md)
+- [Gathered spot checks, and subtrees for joins](decisions/gathered-checks-and-subtrees.md)
 - [Pages of messages: what a stored read pays for joins](decisions/pages-of-messages.md)
 - [Names for readers who skip](decisions/names-for-readers-who-skip.md)
 - [A home without Raft](decisions/a-home-without-raft.md)
@@ -149,6 +150,7 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [The rush on an ordinary network](decisions/an-ordinary-network.md)
 - [The cost of a join](decisions/the-cost-of-a-join.md)
 - [What a join costs its client](decisions/a-clients-join.md)
+- [A join on a phone](decisions/a-join-on-a-phone.md)
 - [What a full house costs its authority](decisions/the-authority-in-a-full-house.md), in part superseded by [Group commit, and no beat](decisions/group-commit.md)
 - [Speed without the build flags](decisions/build-flags.md)
 
