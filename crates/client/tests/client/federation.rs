@@ -71,6 +71,16 @@ pub async fn start_with(
     replicas: usize,
     change: impl Fn(&mut Config),
 ) -> Hint {
+    start_replicas(world, name, replicas, change).await;
+    config(name, replicas, 0).hint()
+}
+
+pub async fn start_replicas(
+    world: &World,
+    name: &str,
+    replicas: usize,
+    change: impl Fn(&mut Config),
+) -> Vec<Arc<Server>> {
     let change = &change;
     let open = |replica| async move {
         let mut config = config(name, replicas, replica);
@@ -83,9 +93,9 @@ pub async fn start_with(
         while !server.status().serving {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
+        server
     };
-    join_all((0..replicas).map(open)).await;
-    config(name, replicas, 0).hint()
+    join_all((0..replicas).map(open)).await
 }
 
 pub fn user(world: &World, name: &str, key: SecretKey, options: Options) -> User {

@@ -1,5 +1,6 @@
 //! A server that is restored from a backup is caught, and is shown what it has lost.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use guildhall_client::{Error, GroupState, Options, View};
@@ -7,6 +8,7 @@ use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{
     Evidence, Frame, MapName, Policy, Request, Signature, Window, decode, encode,
 };
+use guildhall_server::Server;
 use guildhall_testhost::{Image, Node, run};
 use tokio::time::sleep;
 
@@ -25,20 +27,21 @@ pub fn back_up(world: &Federation) -> Vec<Image> {
     world.first.addresses.iter().map(|address| cold(address.as_str())).collect()
 }
 
-pub async fn restore(world: &Federation, images: &[Image]) {
+pub async fn restore(world: &Federation, images: &[Image]) -> Arc<Server> {
     world.each_replica(&world.first, Node::kill);
     for (address, image) in world.first.addresses.iter().zip(images) {
         world.world.node(address).disk().restore(image);
     }
-    start(&world.world, "first", 3).await;
+    start_replicas(&world.world, "first", 3, |_| {}).await.remove(0)
 }
 
-/// The same, where its successor cannot tell it of the handoff.
+/// The same, where its successor cannot tell it of the handoff. Nor does it wait for a home that has filed
+/// the chain, which one may or may not have done by the time of the `images`.
 pub async fn restore_apart(world: &Federation, images: &[Image]) {
     for address in &world.first.addresses {
         world.second.addresses.iter().for_each(|successor| world.world.cut(successor, address));
     }
-    restore(world, images).await;
+    restore(world, images).await.confirm_silence().await.unwrap();
 }
 
 #[test]
