@@ -7,6 +7,9 @@
 //! A reader's kernel holds its acknowledgement back while its program does not read, and busy readers do
 //! that together. So only writes that are later than that explains can show a full link. Those that are
 //! a little late then keep its queue short, and can take no more than half of its rate.
+//!
+//! Delay that outlasts a lower rate is no queue of this process. The readers' ways have grown longer then,
+//! and connections that still go by the old ones are not listened to.
 
 use std::time::{Duration, Instant};
 
@@ -22,8 +25,10 @@ const RUN: (u32, Duration) = (8, Duration::from_secs(1));
 const FALSE_ALARMS: f64 = 1e-6;
 /// Their chance to be late is taken from about so many writes.
 const CHANCE_WRITES: f64 = 200.0;
-/// Until that is known, so many cuts with only overdue writes show that all the readers are so by themselves.
-const VAIN_CUTS: u32 = 40;
+/// A limit is in vain if, of at least so many writes in so long, not one in ten is in time.
+const TRIAL: (u32, Duration) = (32, Duration::from_secs(2));
+/// So long does the kernel go by a connection's quickest round trip.
+const WAY_KEPT: Duration = Duration::from_secs(300);
 /// On a full link the rate falls to this part of what was sent.
 const CUT: f64 = 0.8;
 /// While it holds something back, it grows by this part in each second, times the seconds since the cut.
@@ -40,6 +45,13 @@ const BURST: Duration = Duration::from_millis(4);
 /// What was sent counts for the rate with this half-life.
 const METER: Duration = Duration::from_millis(30);
 
+/// When a response began, and whether the link [was clear](LinkRate::began) then.
+#[derive(Clone, Copy, Debug)]
+pub struct Began {
+    at: Instant,
+    was_clear: bool,
+}
+
 /// Tells a queue from chance.
 ///
 /// A queue delays writes in runs, and readers' own jitter and loss delay them at random. So the chance
@@ -51,11 +63,13 @@ struct Runs {
     was_prompt: bool,
     /// The chance that a write is delayed on a free link, and how many writes that rests on.
     chance: (f64, f64),
+    /// Writes that were in time in this [`TRIAL`], and all of them.
+    tally: (u32, u32),
 }
 
 impl Runs {
     fn new(now: Instant, chance: f64) -> Self {
-        Self { run: (0, now), was_prompt: false, chance: (chance, 1.0) }
+        Self { run: (0, now), was_prompt: false, chance: (chance, 1.0), tally: (0, 0) }
     }
 
     /// Returns whether this write completes a telling run.
@@ -65,6 +79,10 @@ impl Runs {
             *writes = (*writes + 1.0).min(CHANCE_WRITES);
             *chance += (f64::from(!is_prompt) - *chance) / *writes;
         }
+        self.tally = (
+            self.tally.0 + u32::from(is_prompt && began_clear),
+            self.tally.1 + u32::from(began_clear || !is_prompt),
+        );
         let (count, began) = self.run;
         self.run = match is_prompt {
             true => (if began_clear { 0 } else { count }, began),
@@ -72,6 +90,12 @@ impl Runs {
             false => (1, sent),
         };
         !is_prompt && self.run.0 >= self.telling()
+    }
+
+    /// Ends a trial. Returns whether the limit was in vain.
+    fn end_trial(&mut self) -> bool {
+        let (in_time, all) = std::mem::take(&mut self.tally);
+        all >= TRIAL.0 && in_time * 10 < all
     }
 
     fn telling(&self) -> u32 {
@@ -99,8 +123,9 @@ pub struct LinkRate {
     probe_due: Instant,
     late: Runs,
     overdue: Runs,
-    /// Since the last write that was not overdue.
-    vain_cuts: u32,
+    trial_began: Instant,
+    /// When the readers' ways were found to have changed, and how many older connections have been prompt since.
+    changed: Option<(Instant, u32)>,
     grown_at: Instant,
 }
 
@@ -114,7 +139,8 @@ impl LinkRate {
             probe_due: now,
             late: Runs::new(now, 1.0),
             overdue: Runs::new(now, 0.0),
-            vain_cuts: 0,
+            trial_began: now,
+            changed: None,
             grown_at: now,
         }
     }
@@ -141,22 +167,29 @@ impl LinkRate {
         is_due
     }
 
-    /// Whether the link has no queue, as far as is known. A connection that begins behind one takes
+    /// Notes whether the link has no queue, as far as is known. A connection that begins behind one takes
     /// that for a part of its own way.
-    pub fn is_clear(&self, now: Instant) -> bool {
-        self.late.run.0 < self.late.telling() / 4
+    pub fn began(&self, now: Instant) -> Began {
+        let was_clear = self.late.run.0 < self.late.telling() / 4
             && self.overdue.run.0 < self.overdue.telling() / 4
-            && self.limit.is_none_or(|it| now > it.cut_at + 4 * METER)
+            && self.limit.is_none_or(|it| now > it.cut_at + 4 * METER);
+        Began { at: now, was_clear }
     }
 
-    /// Takes whether a write that was watched from `sent` on was late, and whether its connection began
-    /// while the link [was clear](Self::is_clear).
-    pub fn take_late(&mut self, (sent, now): (Instant, Instant), is_late: bool, began_clear: bool) {
+    /// Takes whether a write that was watched from `sent` on was late.
+    pub fn take_late(&mut self, (sent, now): (Instant, Instant), is_late: bool, began: Began) {
+        self.judge_limit(now);
+        if self.is_outdated(began, now) {
+            // The delay was another sender's queue after all, and is gone.
+            self.changed.iter_mut().for_each(|it| it.1 += u32::from(!is_late));
+            self.changed.take_if(|it| it.1 >= TRIAL.0);
+            return;
+        }
         // It met the queue that the last cut was for.
         if self.limit.is_some_and(|it| sent < it.cut_at) {
             return;
         }
-        if self.late.take(sent, !is_late, began_clear)
+        if self.late.take(sent, !is_late, began.was_clear)
             && let Some(Limit { proven, .. }) = self.limit.filter(|it| now < it.proven.1 + TRUST)
         {
             let rate = self.lower_rate(now).max(proven.0 / 2.0);
@@ -165,27 +198,44 @@ impl LinkRate {
     }
 
     /// The same, of whether it was overdue. Each write is told at the same age, so they keep their order.
-    pub fn take_overdue(&mut self, span: (Instant, Instant), is_overdue: bool, began_clear: bool) {
+    pub fn take_overdue(&mut self, span: (Instant, Instant), is_overdue: bool, began: Began) {
         let (sent, now) = span;
-        if self.limit.is_some_and(|it| sent < it.proven.1) {
+        if self.is_outdated(began, now) || self.limit.is_some_and(|it| sent < it.proven.1) {
             return;
         }
         let since = now - std::mem::replace(&mut self.grown_at, now);
-        if self.overdue.take(sent, !is_overdue, began_clear) {
+        if self.overdue.take(sent, !is_overdue, began.was_clear) {
             let rate = self.lower_rate(now);
             self.limit = Some(Limit { rate, cut_at: now, proven: (rate, now) });
             (self.late.run.0, self.overdue.run.0) = (0, 0);
-            self.vain_cuts += 1;
-            if self.vain_cuts >= VAIN_CUTS && self.overdue.chance.1 < CHANCE_WRITES {
-                (self.limit, self.overdue) = (None, Runs::new(now, 1.0));
-            }
-        } else if !is_overdue {
-            self.vain_cuts = 0;
-            if let Some(limit) = self.limit.as_mut().filter(|_| self.paid_at > now) {
-                let growth = (GROWTH * (now - limit.cut_at).as_secs_f64()).min(GROWTH_MAX);
-                limit.rate *= 1.0 + growth * since.min(METER).as_secs_f64();
-            }
+        } else if let Some(limit) =
+            self.limit.as_mut().filter(|_| !is_overdue && self.paid_at > now)
+        {
+            let growth = (GROWTH * (now - limit.cut_at).as_secs_f64()).min(GROWTH_MAX);
+            limit.rate *= 1.0 + growth * since.min(METER).as_secs_f64();
         }
+    }
+
+    fn is_outdated(&self, began: Began, now: Instant) -> bool {
+        self.changed.is_some_and(|(at, _)| began.at < at && now < at + WAY_KEPT)
+    }
+
+    /// Gives up a limit under which the delays go on.
+    fn judge_limit(&mut self, now: Instant) {
+        if self.limit.is_some() && now < self.trial_began + TRIAL.1 {
+            return;
+        }
+        self.trial_began = now;
+        // Of readers who are mostly late by themselves, only overdue writes tell.
+        let is_vain =
+            (self.late.end_trial() && self.late.chance.0 < 0.75) | self.overdue.end_trial();
+        if self.limit.take_if(|_| is_vain).is_none() {
+            return;
+        }
+        // If none has ever been in time, new connections will not be either.
+        let is_usual = self.overdue.chance.1 == 1.0;
+        self.overdue = Runs::new(now, if is_usual { 1.0 } else { self.overdue.chance.0 });
+        (self.changed, self.late.run.0) = (Some((now, 0)), 0);
     }
 
     /// A link that others fill is left to them gradually, however little was sent just now.
@@ -218,18 +268,19 @@ mod tests {
         let (mut rate, mut free_at, mut probes) =
             (LinkRate::new(began), began, [(); 2].map(|()| VecDeque::new()));
         let (mut carried, mut longest, mut readers) = (0.0, Duration::ZERO, 0);
+        let clear = rate.began(began);
         for step in 0..200_000 {
             let now = began + STEP * step;
             while let Some((sent, took)) =
                 probes[0].pop_front_if(|(sent, _)| *sent + LATE_AFTER <= now)
             {
-                rate.take_late((sent, now), took >= LATE_AFTER, true);
+                rate.take_late((sent, now), took >= LATE_AFTER, clear);
                 probes[1].push_back((sent, took));
             }
             while let Some((sent, took)) =
                 probes[1].pop_front_if(|(sent, _)| *sent + OVERDUE_AFTER <= now)
             {
-                rate.take_overdue((sent, now), took >= OVERDUE_AFTER, true);
+                rate.take_overdue((sent, now), took >= OVERDUE_AFTER, clear);
             }
             let queue = free_at.saturating_duration_since(now);
             if rate.wait_until(now).is_none() {
@@ -285,6 +336,16 @@ mod tests {
         let mut loss = jitter(1, LOST);
         let delay = |reader: u32| loss(reader) + HELD_BACK * (reader / 100 % 2);
         assert_eq!(offer(100e6, delay).0, 20e6);
+    }
+
+    /// K2182.
+    #[test]
+    fn readers_whose_ways_all_grow_longer_get_all_of_a_wide_link() {
+        for step_ms in [20, 40, 200] {
+            let step = |reader| Duration::from_millis(if reader < 3000 { 0 } else { step_ms });
+            let delay = |reader: u32| step(reader) + HELD_BACK * (reader / 100 % 2);
+            assert_eq!(offer(100e6, delay).0, 20e6, "{step_ms} ms");
+        }
     }
 
     #[test]

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::{FutureExt, StreamExt, stream};
-use guildhall_flow::{FairQueue, Flow, LATE_AFTER, LinkRate, OVERDUE_AFTER};
+use guildhall_flow::{Began, FairQueue, Flow, LATE_AFTER, LinkRate, OVERDUE_AFTER};
 use guildhall_host::{Probe, Response};
 use guildhall_protocol::limits::{FIRST_STATUS, IDLE_STATUS_REPEAT, STATUS_PERIOD};
 use guildhall_protocol::{Frame, GroupId, Open, Operation, Request, Status};
@@ -87,9 +87,9 @@ impl Egress {
         has_other_way: impl Fn() -> bool + Send + 'static,
     ) -> Response {
         let now = Instant::now();
-        let began_clear = self.state.lock().rate.is_clear(now.into_std());
+        let began = self.state.lock().rate.began(now.into_std());
         let paced = Paced {
-            began_clear,
+            began,
             egress: self,
             frames: frames.fuse(),
             rank,
@@ -148,7 +148,7 @@ struct Paced {
     rank: Rank,
     /// With when it may next be used.
     probe: (Probe, Instant),
-    began_clear: bool,
+    began: Began,
     /// What fills a wait. It is `Waiting` until the answer has gone.
     status: Status,
     status_due: Instant,
@@ -227,13 +227,13 @@ impl Paced {
             && let Some((early, last)) = probe.watch(LATE_AFTER).zip(probe.watch(OVERDUE_AFTER))
         {
             *due = now + PROBE_GAP;
-            let (egress, began_clear) = (self.egress.clone(), self.began_clear);
+            let (egress, began) = (self.egress.clone(), self.began);
             let span = move || (now.into_std(), Instant::now().into_std());
             tokio::spawn(async move {
                 let is_late = !early.await?;
-                egress.state.lock().rate.take_late(span(), is_late, began_clear);
+                egress.state.lock().rate.take_late(span(), is_late, began);
                 let is_overdue = !last.await?;
-                egress.state.lock().rate.take_overdue(span(), is_overdue, began_clear);
+                egress.state.lock().rate.take_overdue(span(), is_overdue, began);
                 Some(())
             });
         }
