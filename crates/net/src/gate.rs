@@ -240,6 +240,9 @@ impl Gate {
             self.handshakes.note(crowd);
             peer.seat.join(crowd);
         }
+        if caller.is_none() && Crowd::is_direct_return(&body) {
+            peer.seat.be_guest();
+        }
         let probe = peer.account.socket().filter(|_| caller.is_none()).and_then(|it| it.probe());
         let request = Incoming { origin: peer.origin.clone(), probe, caller, route, body };
         let is_read = peer.lane == Lane::History || self.handler.is_read(&request);

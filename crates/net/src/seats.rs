@@ -4,11 +4,12 @@
 //! is closed to make room, the longest idle first. Those of replicas and of servers that the handler
 //! knows never are. Nor is a user's with an open call, but users cannot take the last places.
 //!
-//! Nor can one group's crowd take the last places of users.
+//! Nor can one group's crowd take the last places of users. And *guests*, who have come direct to read on,
+//! as a dead home's audience does, keep only half of them when others want those.
 //!
 //! Any but a replica's is closed if the memory is full of unsent bytes, and it would hold its own longest.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::convert::Infallible;
 use std::io;
 use std::net::IpAddr;
@@ -55,6 +56,7 @@ struct Table {
     strangers: BTreeMap<u64, u64>,
     kept: HashMap<ServerKey, usize>,
     crowds: BTreeMap<Crowd, usize>,
+    guests: BTreeSet<u64>,
     /// The addresses that have met their quota since their connections were last looked at, and when that was.
     crowded: (std::collections::HashSet<IpAddr>, Option<Instant>),
     /// Numbers both seats and uses.
@@ -71,6 +73,7 @@ struct Holder {
     origin: Option<Origin>,
     counted: Option<Connected>,
     crowd: Option<Crowd>,
+    is_guest: bool,
 }
 
 /// What is known of a caller.
@@ -126,6 +129,12 @@ impl Table {
             .for_each(|it| it.close.send_replace(()));
     }
 
+    /// How many guests must give way to a user of `crowd`.
+    fn guests_over(&self, limit: usize, crowd: Option<Crowd>) -> usize {
+        let is_returning = crowd.is_some_and(|it| it.group.is_some() && !it.is_joining);
+        if is_returning { 0 } else { self.guests.len().saturating_sub(limit / 2) }
+    }
+
     fn insert(&mut self, seat: u64, holder: Holder) {
         match holder.standing {
             Standing::User { calls: 0 } => _ = self.idle_users.insert(holder.used, seat),
@@ -136,6 +145,7 @@ impl Table {
             Standing::Kept(key) => *self.kept.entry(key).or_default() += 1,
         }
         holder.crowd.inspect(|crowd| *self.crowds.entry(*crowd).or_default() += 1);
+        self.guests.extend(holder.is_guest.then_some(seat));
         self.seats.insert(seat, holder);
     }
 
@@ -143,6 +153,7 @@ impl Table {
         let holder = self.seats.remove(&seat)?;
         self.idle_users.remove(&holder.used);
         self.in_line.remove(&holder.used);
+        self.guests.remove(&seat);
         self.connecting.remove(&holder.used);
         self.strangers.remove(&holder.used);
         if let Standing::Kept(key) = holder.standing
@@ -180,6 +191,7 @@ impl Connections {
                 origin: self.3.of(from),
                 counted: None,
                 crowd: None,
+                is_guest: false,
             },
         );
         metrics::gauge!("guildhall_connections").increment(1);
@@ -254,13 +266,21 @@ impl Seat {
             .for_each(|it| table.insert(self.1, Holder { crowd, ..it }));
     }
 
+    pub fn be_guest(&self) {
+        let table = &mut *self.table();
+        if let Some(holder) = table.remove(self.1) {
+            table.insert(self.1, Holder { is_guest: true, ..holder });
+        }
+    }
+
     /// Whether `crowd`, with this one more, leaves other users their part of `limit`.
     pub fn fit_crowd(&self, crowd: Crowd, limit: usize, refusals: &Refusals) -> bool {
         self.join(crowd);
         let table = self.table();
         let left_free = table.crowds.get(&crowd).map_or(0, |held| held / HELD_PER_FREE);
         let busy = table.seats.len() - table.idle_users.len() - table.strangers.len();
-        let fits = left_free == 0 || busy + left_free < limit;
+        let fits =
+            left_free == 0 || busy + left_free < limit + table.guests_over(limit, Some(crowd));
         if !fits {
             refusals.note_limit(limit - limit / (HELD_PER_FREE + 1), "one group's connections");
         }
@@ -296,7 +316,7 @@ impl Seat {
         });
     }
 
-    /// Whether a user may stay. Past `limit` one replaces the longest idle user. But if a crowd waits, one
+    /// Whether a user may stay. Past `limit` one replaces the latest of too many guests, or the longest idle user. But if a crowd waits, one
     /// who `is_behind_it` is refused, and any other replaces its last. So a crowd undoes no handshake,
     /// displaces no server, and keeps nobody else out.
     ///
@@ -325,7 +345,9 @@ impl Seat {
             if table.seats.len() <= limit {
                 return true;
             }
+            let crowd = table.seats.get(&self.1).and_then(|it| it.crowd);
             match table.in_line.len() > LONG {
+                _ if table.guests_over(limit, crowd) > 0 => table.guests.last().copied(),
                 true => table.in_line.values().next_back().copied().filter(|_| !is_behind_it),
                 false => table.idle_users.values().next().copied(),
             }
@@ -493,6 +515,35 @@ mod tests {
             let standings = [vec![Standing::User { calls: 0 }], vec![Standing::InLine; in_line]];
             assert_eq!(replaced_among(&standings.concat(), is_behind).await, replaced);
         }
+    }
+
+    /// K2080.
+    #[tokio::test]
+    async fn guests_give_way_down_to_half_of_the_seats_but_not_to_their_like() {
+        let (connections, from) = (Connections::default(), IpAddr::from([127, 0, 0, 1]));
+        let enter = |crowd: Option<Crowd>| {
+            let (seat, lease) = connections.enter(from);
+            crowd.inspect(|it| seat.join(*it));
+            (seat, tokio::spawn(lease.run(std::future::pending())))
+        };
+        let guests = [(); 8].map(|()| enter(None));
+        for (seat, _) in &guests {
+            seat.prove(Standing::User { calls: 1 });
+            seat.be_guest();
+        }
+        let returning = Crowd { group: Some(guildhall_protocol::GroupId::ZERO), is_joining: false };
+        let (refusals, mut stayed) = (Refusals::new("test"), Vec::new());
+        for crowd in [Some(returning), None, None, None, None, None] {
+            let (seat, _) = enter(crowd);
+            let stays = seat.fit_user((8, false), &KnowsOne, &refusals).await;
+            match stays {
+                true => seat.prove(Standing::User { calls: 1 }),
+                false => seat.evict(seat.1).await,
+            }
+            stayed.push(stays);
+        }
+        assert_eq!(stayed, [false, true, true, true, true, false]);
+        assert_eq!(guests.map(|it| it.1.is_finished()), [0, 0, 0, 0, 1, 1, 1, 1].map(|it| it == 1));
     }
 
     #[tokio::test]

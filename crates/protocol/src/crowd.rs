@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{GroupId, Operation, Request, Tag, hash};
+use crate::{GroupId, Open, Operation, Request, Tag, hash};
 
 /// The callers who have come for the same thing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -27,19 +27,32 @@ impl Crowd {
     /// A longer request is in none, and is not decoded for this.
     const REQUEST_BYTES_MAX: usize = 64 << 10;
 
-    /// The crowd that the request in `body` may be a part of. Writes and orders are in none.
+    /// The crowd that the request in `body` may be a part of. Writes and orders are in none, and nor is a
+    /// direct probe, which a write may be waiting for.
     pub fn of(body: &[u8]) -> Option<Self> {
-        let body = Some(body).filter(|it| it.len() <= Self::REQUEST_BYTES_MAX)?;
-        let request = Request::from_bytes(body).ok()?;
+        let request = Self::decode(body)?;
         if let Request::Chain { group, .. } = request {
             return Some(Self { group: Some(group), is_joining: true });
         }
         let ask = &request.ask()?.value;
         let Operation::Open(open) = &ask.operation else { return None };
+        if ask.via.is_none() && *open == Open::default() {
+            return None;
+        }
         let is_passed_on = matches!(&request, Request::ViaHome { lookup, .. }
             if lookup.value.hints.first().map(|hint| hint.server) != ask.via);
         let group = (!is_passed_on).then_some(ask.group);
         Some(Self { group, is_joining: !open.joins.is_empty() })
+    }
+
+    /// Whether the request in `body` is a member's who comes direct for a tail.
+    pub fn is_direct_return(body: &[u8]) -> bool {
+        let Some(Request::Ask(ask)) = Self::decode(body) else { return false };
+        matches!(&ask.value.operation, Operation::Open(open) if open.joins.is_empty() && open.tail.is_some())
+    }
+
+    fn decode(body: &[u8]) -> Option<Request> {
+        Request::from_bytes(Some(body).filter(|it| it.len() <= Self::REQUEST_BYTES_MAX)?).ok()
     }
 
     /// `salt` is random, and new for each connection.

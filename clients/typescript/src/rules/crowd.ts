@@ -11,14 +11,16 @@ export interface Crowd {
   readonly is_joining: boolean;
 }
 
-/** Writes and orders are in none. */
+/** Writes and orders are in none, and nor is a direct probe, which a write may be waiting for. */
 export function crowdOf(request: Request): Crowd | null {
   if (request.kind === "Chain") return { group: request.group, is_joining: true };
   const relayed = request.kind === "ViaHome" && request.request.kind === "Ask" ? request.request.ask : null;
   const ask = (request.kind === "Ask" ? request.value : relayed)?.value;
   if (ask?.operation.kind !== "Open") return null;
+  const { joins, wants, tail } = ask.operation;
+  if (ask.via === null && joins.length + wants.length === 0 && tail === null) return null;
   const isPassedOn = request.kind === "ViaHome" && request.lookup.value.hints[0]?.server !== ask.via;
-  return { group: isPassedOn ? null : ask.group, is_joining: ask.operation.joins.length > 0 };
+  return { group: isPassedOn ? null : ask.group, is_joining: joins.length > 0 };
 }
 
 /** The first label of the server name in a handshake. `salt` is eight random bytes, new for each connection. */
