@@ -98,7 +98,7 @@ One that has had over 16 calls at once is now closed gracefully when it has none
 
 ## Still open
 
-Neither has a test.
+The first has the expected failure `a_connection_with_a_tail_keeps_no_more_than_its_share_of_the_memory_after_a_burst`, and the second none.
 
 - Another server's connection keeps its tables, and so does a user's that holds one call open. To close a home's would cost its next burst a handshake. To charge them would have honest homes closed first.
 - A frame may decode to 70 MiB, which is the size of an honest listing's proof.

@@ -23,3 +23,14 @@ Five more runs on one core were not read.
 **Guess.** Copies, pages and perhaps a start wait for threads of low priority (`net/src/threads.rs`, `spare.rs`), which other programs starve. If such a thread holds a lock that a write needs, that would give the gap.
 
 **Next.** Run the test under `taskset` beside eight busy loops for each core, with `GUILDHALL_LOG=info,guildhall_authority::handoff=debug`, and copy the replicas' logs before it deletes them. Take the stacks of the replica that is starting. Compare with `lower_priority` and `become_idle` turned off, and with ed94e758, which was not run.
+
+## In a rush
+
+**Narrowed.** A handoff in a rush spent 8 s of a pass waiting for its window. The sender heard of each acknowledgement only after a round of the live threads, which took 50 to 200 ms, so the window stayed under 400 kB.
+A copy is now sent on threads of its own. `a_copy_is_sent_while_the_live_threads_get_to_nothing` holds the transport to that.
+
+| `scripts/overload home 3500 --cheap --handoff --seconds 16`, two seeds | `c348da2e` | `e69c848f` |
+|---|---|---|
+| The handoff, in s. A calm one of a group a quarter the size takes 0.7. | Not done in the run; 6.3 (void) | 3.9; 3.7 |
+
+On a machine at load 100 it still took 14 s. The starved case above was not worked on.

@@ -43,3 +43,8 @@ Its 5 s more are the price of few pings, and no impossibility, so the promise no
 
 The slowest tail of a quiet group now takes under 5 s at all twelve moments of the cut, so that test is an ordinary one, and the one of 9 s is gone. Nobody set out to fix it, and the cause is not traced.
 With [agreed heads](../decisions/agreed-heads.md) built in it took over 5 s again, so the row stays.
+
+## It had not gone
+
+With real processes and two readers at each home, 11 of 18 homes took over 5 s, and up to 8.3. The test has twenty readers, whose spot checks probably keep the trunk busy.
+With two it fails as before, and is the expected failure `the_few_tails_of_a_group_that_was_quiet_are_going_again_in_five_seconds`.

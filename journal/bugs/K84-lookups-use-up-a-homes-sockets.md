@@ -44,5 +44,5 @@ with 64 sockets, one user's made-up groups made the home answer another's lookup
 Past that a user gets `NotAllowed` and goes direct, which on a home with few open files can be an honest user of many servers that nobody else there uses.
 The expected failure `four_users_trunks_leave_their_home_a_socket` now passes, in `bounded/mock_servers.rs`.
 
-**Still open,** with no test. By calculation a dozen accounts fill the trunks' part of 64 sockets, and thirty that of 8,192. Open trunks and lookups go on, but users of any further authority go direct.
+**Still open,** as `a_user_gets_a_trunk_whatever_two_dozen_others_have_opened` shows. By calculation a dozen accounts fill the trunks' part of 64 sockets, and thirty that of 8,192. Open trunks and lookups go on, but users of any further authority go direct.
 A mock that hands each open tail's group on to another is charged to nobody.

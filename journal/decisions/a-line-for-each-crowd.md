@@ -1,5 +1,7 @@
 # A line for each crowd
 
+Later work is in [a dead home's crowd](a-dead-homes-crowd.md) and [K1651](../bugs/K1651-a-full-machine-stalls-a-handoff-and-joins.md#in-a-rush).
+
 **Problem.** After [the first work on overload](a-rush-never-collapses.md), a rush still held up other groups' users for tens of seconds, and a direct joiner made 15 to 20 dials.
 
 Figures are from release builds without LTO, on 32 EPYC cores, with two to four experiments side by side. The host took up to 445 core-seconds from one set of runs, so **equal runs differ by half**. A cell is one run unless it lists more.

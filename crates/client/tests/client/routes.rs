@@ -92,12 +92,12 @@ fn the_tails_of_a_distant_home_that_is_cut_off_are_going_again_in_the_promised_r
 }
 
 /// A quiet trunk is pinged every 5 s, and the cut may come just after a ping.
-fn slowest_tail_of_a_quiet_group() -> Duration {
+fn slowest_tail_of_a_quiet_group(readers: usize) -> Duration {
     let times = Vec::from_iter((0..12).map(|step| {
         run(async move {
             let world = Federation::new(Policy::SinceJoin).await;
             let mut members = Vec::new();
-            for _ in 0..20 {
+            for _ in 0..readers {
                 members.push(world.member(true).await);
             }
             let quiet = Duration::from_millis(20_000 + 450 * step);
@@ -114,7 +114,14 @@ fn slowest_tail_of_a_quiet_group() -> Duration {
 
 #[test]
 fn the_tails_of_a_group_that_was_quiet_are_going_again_in_five_seconds() {
-    assert!(slowest_tail_of_a_quiet_group() < seconds(5), "K184: the tails waited for a ping");
+    assert!(slowest_tail_of_a_quiet_group(20) < seconds(5), "the tails waited for a ping");
+}
+
+/// Twenty readers' spot checks keep a trunk busy, and two readers' do not.
+#[test]
+#[should_panic(expected = "K184: the tails waited for a ping")]
+fn the_few_tails_of_a_group_that_was_quiet_are_going_again_in_five_seconds() {
+    assert!(slowest_tail_of_a_quiet_group(2) < seconds(5), "K184: the tails waited for a ping");
 }
 
 #[test]

@@ -95,6 +95,14 @@ fn four_users_trunks_leave_their_home_a_socket() {
 }
 
 #[test]
+#[should_panic(expected = "K84: other accounts have used up the trunks")]
+fn a_user_gets_a_trunk_whatever_two_dozen_others_have_opened() {
+    let [before, after] = [24, 25].map(|users| run(sockets_taken_by(users)));
+    assert!(before >= SOCKETS / 2, "{before}");
+    assert!(after > before, "K84: other accounts have used up the trunks: {after} for {before}");
+}
+
+#[test]
 fn a_source_reads_no_more_of_the_answer_to_an_offer_than_it_has_room_for() {
     const MEMORY_MIB: u64 = 32;
     static PIECE: [u8; MIB as usize] = [0; MIB as usize];
