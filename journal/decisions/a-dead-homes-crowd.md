@@ -23,7 +23,7 @@ A dead home's 30,000 readers had [failed `everyone_in`](a-line-for-each-crowd.md
 | Places | A group's crowd leaves a seventh of what it holds free, and is refused before any cryptography. Direct returners make way for others, down to half. | A fixed half for a crowd would halve a server that has one group. The seventh alone was not enough: at 516 places a quarter of the joiners still waited for the home's return. |
 | A probe | Is in no crowd, since a write may be waiting for it | |
 
-A home that says it is cut off, or that its link is full, is still left within 2 s. To check it so often would load a process that lives. Those whom the authority then turns away do draw turns.
+A home that says it is cut off, or that its link is full, is still left within 2 s. To check it so often would load a process that lives. Those whom the authority then turns away do draw turns, and check it once for each.
 
 ## Figures
 

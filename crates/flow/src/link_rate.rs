@@ -79,10 +79,10 @@ impl Runs {
             *writes = (*writes + 1.0).min(CHANCE_WRITES);
             *chance += (f64::from(!is_prompt) - *chance) / *writes;
         }
-        self.tally = (
-            self.tally.0 + u32::from(is_prompt && began_clear),
-            self.tally.1 + u32::from(began_clear || !is_prompt),
-        );
+        // Where none has ever been in time, next to no connection begins on a clear link.
+        if began_clear || self.chance.1 == 1.0 && !is_prompt {
+            self.tally = (self.tally.0 + u32::from(is_prompt), self.tally.1 + 1);
+        }
         let (count, began) = self.run;
         self.run = match is_prompt {
             true => (if began_clear { 0 } else { count }, began),

@@ -118,6 +118,7 @@ export class Route {
       }
     } else if (failure === "Crowded" && way === "Direct") {
       this.turn.draw(step);
+      this.wantsCheck = true;
       // A crowd that came back sooner would leave the authority no time for those whom it has let in.
       const gap = 4000 << Math.min(this.crowded.count, 3);
       if (step.now >= this.crowded.due)

@@ -173,7 +173,9 @@ export class Router {
     if (!first) return;
     const [group, route] = first;
     const { wanted, stuck, regular } = this.checkDue;
-    const usual = this.away && this.isAnyStuck ? Math.min(stuck, regular) : regular;
+    // A home that has sent its users away itself is alive, and has enough to do.
+    const isWatched = [...this.routes.values()].some((it) => it.isStuck && (this.away || it.detour?.cause === "Delay"));
+    const usual = isWatched ? Math.min(stuck, regular) : regular;
     if (!step.hasCome(route.wantsCheck ? wanted : usual)) return;
     [route.wantsCheck, route.checkedAt, this.checking, step.group] = [false, step.now, group, group];
     step.decide({ type: "Check", limit: errandLimit(route.search.rounds) });

@@ -37,7 +37,7 @@ pub(crate) struct Router {
 struct CheckDue {
     /// For a new request's sake.
     wanted: Ms,
-    /// If the home is dead, and a request is stuck.
+    /// If the home was dead or late, and a request is stuck.
     stuck: Ms,
     regular: Ms,
 }
@@ -233,7 +233,10 @@ impl Router {
 
     /// One check at a time watches for the home's return. The groups take turns.
     fn check(&mut self, step: &mut Step) {
-        let is_watched = self.away.is_some() && self.is_any_stuck();
+        // A home that has sent its users away itself is alive, and has enough to do.
+        let may_be_dead =
+            |route: &Route| self.away.is_some() || route.detour.is_some_and(Detour::is_for_delay);
+        let is_watched = self.routes.values().any(|route| route.is_stuck && may_be_dead(route));
         let is_checked = |route: &Route| {
             self.away.or(route.detour).is_some()
                 && (route.wants_check || !route.requests.is_empty())

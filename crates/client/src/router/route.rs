@@ -39,6 +39,10 @@ impl Detour {
         }
     }
 
+    pub fn is_for_delay(self) -> bool {
+        self.cause == Cause::Delay
+    }
+
     fn turn_of(&self, kind: Kind) -> Ms {
         let Cause::Crowd(began, random) = self.cause else { return 0 };
         began + share(if kind == Kind::Reopen { TAIL_SPREAD } else { SPREAD }, random)
@@ -139,6 +143,7 @@ impl Route {
             }
             Failure::Crowded if way == Way::Direct => {
                 self.turn.draw(step);
+                self.wants_check = true;
                 if step.now >= self.crowded.1 {
                     self.crowded = (self.crowded.0 + 1, step.after(crowded_gap(self.crowded.0)));
                 }

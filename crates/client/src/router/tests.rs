@@ -568,6 +568,19 @@ fn a_crowd_whose_home_falls_silent_for_a_while(it: &mut Model) {
     }
 }
 
+fn a_guest_who_is_turned_out_after_leaving_a_late_home(it: &mut Model) {
+    it.home = Does::Fail(Failure::Unavailable);
+    let tail = it.follow(1);
+    it.run(3000);
+    assert!(is_open_at(it, Way::Direct));
+    it.authority = Does::Fail(Failure::Crowded);
+    it.tell(1, call(tail, Way::Direct, News::Failed(Failure::Unavailable)));
+    keep_reopening(it, 15_000);
+    it.home = Does::Answer;
+    keep_reopening(it, 4400);
+    assert!(is_open_at(it, Way::Home));
+}
+
 fn a_reader_in_a_crowd_who_writes(it: &mut Model) {
     let died = lose_the_home_of_a_crowd(it, DEAD);
     keep_reopening(it, 100);
@@ -637,6 +650,7 @@ fn each_story_holds_for_any_chances_and_the_vectors_are_up_to_date() {
         a_crowd_that_is_turned_away_until_its_home_is_back,
         a_reader_in_the_authoritys_line_whose_home_is_back,
         a_crowd_whose_home_falls_silent_for_a_while,
+        a_guest_who_is_turned_out_after_leaving_a_late_home,
         a_reader_in_a_crowd_who_writes,
         a_home_that_holds_a_spot_check_in_a_crowd,
         anything
