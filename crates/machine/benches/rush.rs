@@ -1,6 +1,8 @@
 //! What the joins of `scenarios/ceiling.toml` and the messages of `firehose.toml` cost one replica's
-//! machine, with no signature, log or network. An argument replaces the number of members. With
-//! `$STORE`, the group is checkpointed in that directory before the joins, for the bench `start`.
+//! machine, with no signature, log or network. An argument replaces the number of members.
+//!
+//! With `$STORE` it only checkpoints the group's state in that directory, for the bench `start`. A second
+//! argument then replaces each member's two circles.
 //!
 //! The figures are this thread's processor time. On a busy computer, run the builds to be compared
 //! at once on one core, under `taskset -c`: they then meet the same noise.
@@ -151,8 +153,8 @@ fn answer(view: &View, archive: &Archive, id: TenureId, user: PublicKey) {
     for name in group.circles_of(&user).iter().chain([&id.group.stream()]) {
         let (stream, roster) = (&group.streams[name], &group.streams[name].state().roster);
         let floor = roster.get(&user).expect("they have joined").floor;
-        let reader = Reader::new(stream, archive, Reach::Bulk);
-        let page = reader.page(Window::newest(50), floor, PAGE_BYTES_MAX).expect("it is there");
+        let reader = Reader::new(stream, archive, Reach::Memory);
+        let page = reader.page(Window::newest(50), floor, PAGE_BYTES_MAX).expect("it is in memory");
         black_box((page, roster.prove(&user)));
     }
 }
@@ -177,27 +179,30 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let found = Command::Found { known: Known::from(chain()), key: key(TENURE) };
     view.apply(crowd.now, found, &mut Changes::default());
     (0..=CIRCLES).for_each(|number| apply(&mut view, crowd.now, crowd.create(number > 0)));
-    let members = std::env::args().find_map(|it| it.parse().ok()).unwrap_or(MEMBERS);
+    let mut numbers = std::env::args().filter_map(|it| it.parse().ok());
+    let (members, circles) = (numbers.next().unwrap_or(MEMBERS), numbers.next().unwrap_or(2));
     let mut saved = View::default();
     for number in 1..members {
         crowd.now += u32::from(number % 1000 == 0);
-        apply(&mut view, crowd.now, crowd.join(number, 2));
+        apply(&mut view, crowd.now, crowd.join(number, circles as usize));
         if number % 50_000 == 25_000 || kept.is_some() && number + 1 == members {
-            let mut streams =
-                Vec::from_iter(view.groups[&id].streams.values().map(|it| (id, it.clone())));
-            streams.retain(|(_, it)| it.size() > 10_000);
+            let streams = view.groups[&id].streams.values().filter(|it| it.size() > 10_000);
+            view.forget(&Vec::from_iter(streams.map(|it| (id, it.clone()))));
             if kept.is_some() {
-                streams =
+                let streams =
                     guildhall_machine::save(&archive, &view, &saved, Vec::new(), false)?.streams;
+                view.forget(&streams);
+                saved = view.clone();
             }
-            view.forget(&streams);
-            saved = if kept.is_some() { view.clone() } else { saved };
         }
     }
     drop(saved);
     let status = std::fs::read_to_string("/proc/self/status")?;
     let resident = status.lines().find(|line| line.starts_with("VmRSS")).unwrap_or_default();
     println!("{members} members count for {} kB. {resident}", view.groups[&id].footprint() >> 10);
+    if kept.is_some() {
+        return Ok(());
+    }
 
     let (_checkpoint, mut published, began) = (view.clone(), view.clone(), crowd.now + 1000);
     let mut footprint = Footprint::default().after(&View::default(), &view);

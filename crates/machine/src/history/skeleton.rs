@@ -30,9 +30,14 @@ impl Block {
     }
 
     pub(super) fn skeleton(&self, (group, stream): (GroupId, StreamId)) -> Self {
-        let mut packed = Vec::new();
-        for slot in self.slots.encoded().map(stored_slot) {
-            Slots::pack(&mut packed, slot.withheld(group, stream, LOST).as_ref().unwrap_or(&slot));
+        let (mut packed, mut rest) = (Vec::new(), &self.slots.0[..]);
+        for encoded in self.slots.encoded() {
+            let own = rest.split_off(..2 + encoded.len()).unwrap_or_default();
+            let message = Slot::message_time(encoded).map(|_| stored_slot(encoded));
+            match message.and_then(|it| it.withheld(group, stream, LOST)) {
+                Some(withheld) => Slots::pack(&mut packed, &withheld),
+                None => packed.extend_from_slice(own),
+            }
         }
         self.with_slots(0, Slots(packed.into()))
     }

@@ -6,6 +6,7 @@ mod footprints;
 mod purges;
 mod requests;
 pub mod rig;
+mod rosters;
 mod rows;
 
 const KIB: u64 = 1 << 10;

@@ -13,6 +13,7 @@ const SEEDS: u64 = 8;
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Call {
     Commit,
+    CommitWith,
     Erase,
     Tidy,
 }
@@ -23,10 +24,16 @@ fn next_batch() -> Batch {
     batch(&[2], &[sealed(0, 3, &long), sealed(0, 1, &long), changing(3, 0, "fresh state")])
 }
 
+/// Too much to be gathered at once.
+fn more_puts() -> Vec<Put> {
+    (1..4).map(|index| changing(3, index, &"fresh".repeat(80))).collect()
+}
+
 impl Call {
     fn make(self, store: &PackStore) -> Result<(), StoreError> {
         match self {
             Self::Commit => store.commit(next_batch()),
+            Self::CommitWith => store.commit_with(next_batch(), &mut more_puts().into_iter()),
             Self::Erase => store.erase(),
             Self::Tidy => store.tidy(),
         }
@@ -57,14 +64,17 @@ fn each_step(mut attempt: impl FnMut(u64, WriteFault, u64) -> bool) {
 
 /// Makes each call with `failures` changes in a row failing, from each of its steps.
 fn each_case(failures: u64, judge: impl Fn(Case)) {
-    for call in [Call::Commit, Call::Erase, Call::Tidy] {
+    for call in [Call::Commit, Call::CommitWith, Call::Erase, Call::Tidy] {
         for sealed_directory in [MAIN, SEALED] {
             each_step(|seed, fault, step| {
                 let disk = MemoryDisk::new(seed * 1000 + step);
                 let (store, before) = used_store(&disk, sealed_directory);
                 let mut after = before.clone();
-                if call == Call::Commit {
+                if matches!(call, Call::Commit | Call::CommitWith) {
                     after.apply(&next_batch());
+                }
+                if call == Call::CommitWith {
+                    after.apply(&batch(&[], &more_puts()));
                 }
                 let start = disk.changes();
                 disk.fail_writes(fault, step, failures);
@@ -192,7 +202,7 @@ fn a_full_disk_refuses_writes_cleanly_and_still_opens() {
     let (store, mut model) = used_store(&disk, SEALED);
     let image = disk.image();
     disk.set_full(true);
-    for call in [Call::Commit, Call::Erase, Call::Tidy] {
+    for call in [Call::Commit, Call::CommitWith, Call::Erase, Call::Tidy] {
         let result = call.make(&store);
         assert!(
             matches!(result, Err(StoreError::Io(error)) if error.kind() == ErrorKind::StorageFull)
