@@ -26,7 +26,7 @@ This release breaks once more, to formats that can grow, and takes in what chann
 | [The front door](front-door.md) | `Timeout`, `KeepInvite`, `Previewed`; a pass in `Annex`; the timeouts' root and the preview's in `Roots` | `Preview`; a listing of timeouts; links of version 4 | Timeouts, beside the channels | Built |
 | Edits, reactions, imports | `Annex` ends in tagged bytes | | | The room is built |
 | Growth of the rest | Below | Below | A switch for commands, and added rows, below | Built |
-| The compact roster | Same roots | | A new table for rows | Not built. It can come later by a switch, since a checkpoint is one replica's own. |
+| [The compact roster](a-compact-roster.md) | Same roots | | Unchanged | Built, in memory alone |
 
 ## How a structure grows
 

@@ -18,6 +18,8 @@ pub const REQUEST_BYTES: u64 = 1 << 20;
 pub const REMAINDER_BYTES: u64 = 4 << 20;
 /// A group with no stream.
 const GROUP_BYTES: u64 = 8 << 10;
+/// A group that has just been founded, with its stream and its first commits.
+pub const NEW_GROUP_BYTES: u64 = 20 << 10;
 /// A record of its chain.
 const RECORD_BYTES: u64 = 1 << 10;
 /// A home's card at its largest.

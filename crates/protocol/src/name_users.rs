@@ -1,4 +1,4 @@
-//! Whose name each slot holds, in six bytes a name.
+//! Whose name each slot holds, in five bytes a name.
 
 use std::sync::Arc;
 
@@ -7,7 +7,7 @@ use imbl::ordmap::DiffItem;
 
 use crate::{Member, Positions, PublicKey, Share, path_start};
 
-const RUN_POSITIONS: u64 = 1024;
+const RUN_POSITIONS: u64 = 256;
 
 /// The start of the hash of a user's key. It leads to a few rows, which show where they were named.
 type Lead = [u8; 4];
@@ -30,12 +30,12 @@ fn lead(user: &PublicKey) -> Lead {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct NameUsers {
     /// Each run of positions that has any, with their offsets in it, in order.
-    runs: OrdMap<u64, Arc<[(u16, Lead)]>>,
+    runs: OrdMap<u64, Arc<[(u8, Lead)]>>,
     len: usize,
 }
 
-fn place(position: u64) -> (u64, u16) {
-    (position / RUN_POSITIONS, (position % RUN_POSITIONS) as u16)
+fn place(position: u64) -> (u64, u8) {
+    (position / RUN_POSITIONS, (position % RUN_POSITIONS) as u8)
 }
 
 impl NameUsers {
@@ -108,12 +108,12 @@ mod tests {
         fn it_has_the_positions_of_a_plain_set(
             old in prop::collection::btree_set(0..40_u64, 0..30),
             edits in prop::collection::vec((0..40_u64, any::<bool>()), 0..40),
-            (start, length) in (0..4000_u64, 0..2000_u64),
+            (start, length) in (0..1000_u64, 0..600_u64),
         ) {
-            let (user, old) = (PublicKey::ZERO, BTreeSet::from_iter(old.iter().map(|it| it * 128)));
+            let (user, old) = (PublicKey::ZERO, BTreeSet::from_iter(old.iter().map(|it| it * 32)));
             let before = NameUsers::of(&Vec::from_iter(old.iter().map(|it| NameUser(*it, lead(&user)))));
             let (mut users, mut new) = (before.clone(), old.clone());
-            for (position, is_named) in edits.into_iter().map(|it| (it.0 * 128, it.1)) {
+            for (position, is_named) in edits.into_iter().map(|it| (it.0 * 32, it.1)) {
                 users.set(position, is_named.then_some(&user));
                 let _ = if is_named { new.insert(position) } else { new.remove(&position) };
                 prop_assert_eq!(users.get(position).is_some(), is_named);

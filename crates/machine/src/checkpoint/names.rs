@@ -23,7 +23,12 @@ pub fn pages<'a>(
     let old = old.unwrap_or(&none);
     let changed = new.names.added_since(old).chain(new.names.dropped_since(old));
     let awaited = new.names.awaited.keys().filter(|it| !old.awaited.contains_key(*it));
-    indexes.extend(changed.chain(awaited.map(|(_, slot)| *slot)).map(|it| it / PAGE_POSITIONS));
+    for index in changed.chain(awaited.map(|(_, slot)| *slot)).map(|it| it / PAGE_POSITIONS) {
+        // They come mostly in order.
+        if indexes.last() != Some(&index) {
+            indexes.insert(index);
+        }
+    }
     indexes.into_iter().map(move |index| {
         let rows = new.named_in(index * PAGE_POSITIONS..(index + 1) * PAGE_POSITIONS);
         let page = Vec::from_iter(rows.iter().filter_map(|(_, Member { naming, profile, .. })| {

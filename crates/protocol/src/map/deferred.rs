@@ -109,7 +109,10 @@ impl<V: MapValue + Send + Sync> MerkleMap<V> {
     /// Makes the deferred edits. Returns the root before them, and after each.
     pub(crate) fn settle(&mut self, both: Both) -> Vec<Hash> {
         let edits = self.deferred.take().map_or(Vec::new(), |deferred| deferred.edits);
-        [self.root.hash].into_iter().chain(self.root.edit_all(edits, 0, both)).collect()
+        [self.root.hash]
+            .into_iter()
+            .chain(self.root.edit_all(Vec::from_iter(&edits), 0, both))
+            .collect()
     }
 
     /// Whether each of `keys` had a value that `fits`, before any deferred edit.
@@ -137,15 +140,15 @@ impl<V: MapValue> Link<V> {
 
 impl<V: MapValue + Send + Sync> Link<V> {
     /// Returns its hash after each edit.
-    fn edit_all(&mut self, edits: Vec<Edit<V>>, depth: usize, both: Both) -> Vec<Hash> {
+    fn edit_all(&mut self, edits: Vec<&Edit<V>>, depth: usize, both: Both) -> Vec<Hash> {
         let removals = edits.iter().filter(|edit| edit.value.is_none()).count();
         let is_divided =
             edits.len() > JOB_ROWS && self.rows().nth(removals + BRANCH_ROWS_ABOVE).is_some();
         // With that many rows it is a branch throughout.
         let (Node::Branch(halves), true) = (&mut self.node, is_divided) else {
             Self::warm(edits.iter().map(|edit| (&*self, edit.path)), depth);
-            let make = |edit| {
-                self.edit(edit, depth);
+            let make = |edit: &Edit<V>| {
+                self.edit(edit.clone(), depth);
                 self.hash
             };
             return edits.into_iter().map(make).collect();

@@ -14,7 +14,7 @@ mod tests;
 mod together;
 mod trie;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 
 use serde::de::{self, DeserializeOwned};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeSeq};
@@ -65,15 +65,18 @@ thread_local! {
 /// An entry's author and the maker of its invite are sought in turn, about ten times. So each thread
 /// remembers the last two paths.
 pub(crate) fn path_of(key: &PublicKey) -> Hash {
-    thread_local!(static LAST: [Cell<Option<(PublicKey, Hash)>>; 2] = const { [const { Cell::new(None) }; 2] });
-    LAST.with(|[last, other]| {
-        if last.get().is_none_or(|it| it.0 != *key) {
-            last.swap(other);
+    thread_local! {
+        static KNOWN: RefCell<[Option<(PublicKey, Hash)>; 2]> = const { RefCell::new([None; 2]) };
+        static LAST: Cell<usize> = const { Cell::new(0) };
+    }
+    KNOWN.with_borrow_mut(|known| {
+        let found = known.iter().position(|it| it.as_ref().is_some_and(|it| it.0 == *key));
+        let place = found.unwrap_or_else(|| LAST.get() ^ 1);
+        LAST.set(place);
+        match &known[place] {
+            Some((_, path)) if found.is_some() => *path,
+            _ => known[place].insert((*key, hash_path(key))).1,
         }
-        let known = last.get().filter(|it| it.0 == *key);
-        let (_, path) = known.unwrap_or_else(|| (*key, hash_path(key)));
-        last.set(Some((*key, path)));
-        path
     })
 }
 
@@ -255,7 +258,7 @@ impl<V: MapValue> MerkleMap<V> {
 impl<V: MapValue> FromIterator<(PublicKey, V)> for Edits {
     fn from_iter<I: IntoIterator<Item = (PublicKey, V)>>(rows: I) -> Self {
         let mut edits = Self::default();
-        rows.into_iter().for_each(|(key, value)| edits.push(&key, path_of(&key), Some(value)));
+        rows.into_iter().for_each(|(key, value)| edits.push(&key, hash_path(&key), Some(value)));
         edits
     }
 }

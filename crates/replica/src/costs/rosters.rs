@@ -66,19 +66,15 @@ fn a_large_roster_and_its_indexes_come_back_from_a_base_and_its_changes() {
 fn a_row_takes_under_100_bytes_with_its_indexes() {
     const COUNT: u32 = 10_000;
     let mut rig = Rig::new();
-    let cost = rig.measure("members with names and two circles", |rig| {
-        let join = |number: u32| {
-            let profile = Profile { name: format!("member {number}"), home: None };
-            let proof = Signature::ZERO;
-            (user(number), Content::Join { invite: user(0), proof, profile })
-        };
-        rig.write(rig.group_wide(), (1..=COUNT).map(join));
-        (0..2).for_each(|_| circle_of(rig, 1..=COUNT));
-        // Their retries expire.
-        rig.now += 1000;
-        let streams = Vec::from_iter(rig.view().groups[&rig.id].streams.keys().copied());
-        streams.into_iter().for_each(|stream| rig.write(stream, [(owner(), message(1))]));
-        rig.checkpoint();
-    });
-    assert!(cost.kept < 3 * 100 * i64::from(COUNT), "{cost:?}");
+    let join = |number: u32| {
+        let profile = Profile { name: format!("member {number}"), home: None };
+        (user(number), Content::Join { invite: user(0), proof: Signature::ZERO, profile })
+    };
+    rig.write(rig.group_wide(), (1..=COUNT).map(join));
+    (0..2).for_each(|_| circle_of(&mut rig, 1..=COUNT));
+    let group = rig.view().groups[&rig.id].clone();
+    let states = group.streams.values().map(|stream| stream.state());
+    let bytes: u64 = states.map(|it| it.map_bytes() + 5 * it.names.in_use() as u64).sum();
+    let each = (bytes + group.circles.map_bytes()) / u64::from(3 * COUNT);
+    assert!((60..100).contains(&each), "{each}");
 }

@@ -205,7 +205,8 @@ impl Memory {
     fn kept_by(&self, claim: Claim) -> u64 {
         let half = self.least_bytes() / GROUPS_DIVISOR;
         match claim {
-            Claim::Founding => half / FOUNDING_DIVISOR,
+            // With what the new group takes at once. The rest is no more than two edges can span.
+            Claim::Founding => half / FOUNDING_DIVISOR + footprint::NEW_GROUP_BYTES,
             Claim::Group(id, part, scope) => {
                 let (footprint, part) = (self.log_of(id).footprint(), part as u64);
                 let apart = if scope == Scope::GroupWide { footprint.of_circles(id) } else { 0 };
