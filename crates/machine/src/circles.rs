@@ -1,5 +1,6 @@
 //! Each user's circles and offers. They follow from the circles' states, and are never stored.
 
+use std::collections::BTreeSet;
 use std::ops::Bound;
 
 use guildhall_protocol::limits::{CIRCLES_MAX, DEADLINE_S_MAX};
@@ -34,7 +35,7 @@ impl MapValue for Numbers {
     }
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Default)]
 pub struct Circles {
     joined: MerkleMap<Numbers>,
     /// A number is shorter than an id. Each replica gives its own, and none twice.
@@ -48,6 +49,16 @@ pub struct Circles {
     /// Those with no member, or none but the one in whose name they were closed. One that was
     /// emptied in format 1 is not closed.
     deserted: OrdMap<StreamId, Option<Closing>>,
+}
+
+/// By ids, so that replicas can be compared.
+impl std::fmt::Debug for Circles {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { offers, closed, deserted, joined: _, numbers: _, ids: _, next_number: _ } = self;
+        let id = |number| self.ids.get(&number);
+        let own = |(user, Numbers(own))| (user, BTreeSet::from_iter(own.into_iter().map(id)));
+        (Vec::from_iter(self.joined.iter().map(own)), offers, closed, deserted).fmt(formatter)
+    }
 }
 
 fn offered(state: &State) -> impl Iterator<Item = PublicKey> {

@@ -140,7 +140,7 @@ fn erase_removes_what_a_failed_commit_wrote() {
     each_case(u64::MAX, |case| {
         case.store.erase().expect(&case.name);
         case.disk.power_loss();
-        let committed = case.call == Call::Commit && case.succeeded;
+        let committed = matches!(case.call, Call::Commit | Call::CommitWith) && case.succeeded;
         assert_eq!(on_disk(&case.disk, b"fresh"), committed, "{}", case.name);
         assert_eq!(&case.reopen(), case.reported(), "{}", case.name);
     });
