@@ -49,6 +49,7 @@ pub struct Feed {
     relieved: Searched,
     /// `None` until the standby has said what it has, and after any failure.
     session: Option<Session>,
+    has_heard_heads: bool,
     /// While turns fail: how many have.
     failing: Option<(u32, Duty)>,
     /// The view that the last turn has brought the standby, unless it failed.
@@ -79,9 +80,19 @@ pub(super) struct Turn {
 
 impl Feed {
     pub(super) fn new(local: LocalTenure, group: &Group, standby: Hint) -> Self {
-        let (chain, (relieved, session, failing, sent)) =
+        let (chain, (relieved, session, has_heard_heads, failing, sent)) =
             (group.tenure.chain.clone(), Default::default());
-        Self { local, chain, standby, requests_max: REQUESTS_MAX, relieved, session, failing, sent }
+        Self {
+            local,
+            chain,
+            standby,
+            requests_max: REQUESTS_MAX,
+            relieved,
+            session,
+            has_heard_heads,
+            failing,
+            sent,
+        }
     }
 
     /// Sends one cut, and waits until the next may follow.
@@ -140,6 +151,16 @@ impl Feed {
         Ok((session, sender))
     }
 
+    /// The standby may have been out of reach at the start, and the first cut replaces what it has kept.
+    async fn hear_last_heads(&mut self) {
+        if !self.has_heard_heads && self.local.shard().log.has_found_restart() {
+            for signed in self.local.heads_at_standby(&self.standby).await {
+                self.local.authority.check_kept(&signed).await;
+            }
+            self.has_heard_heads = true;
+        }
+    }
+
     fn sender(&self, session: &Session, held: Vec<(StreamId, u64)>) -> Sender {
         let (names, held) = ((self.local.clone(), session.attempt), held.into_iter().collect());
         Sender::new(names, session.courier.clone(), held, self.requests_max)
@@ -156,7 +177,11 @@ impl Feed {
                 sender.go_on_from(level.clone());
                 (session, sender, Some(level))
             }
-            None => self.begin().await.map(|(session, sender)| (session, sender, None))?,
+            None => {
+                let (session, sender) = self.begin().await?;
+                self.hear_last_heads().await;
+                (session, sender, None)
+            }
         };
         let (courier, attempt) = (session.courier.clone(), session.attempt);
         courier.patience.note_progress();

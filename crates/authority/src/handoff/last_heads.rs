@@ -76,6 +76,11 @@ impl LocalTenure {
     pub(super) async fn ask_for_heads(&self, group: &Group) -> Option<Vec<Signed<Statement>>> {
         let standby = group.tenure.standby()?;
         self.authority.own_vouch(standby).await?;
+        Some(self.heads_at_standby(standby).await)
+    }
+
+    /// The same, of a standby that has just answered.
+    pub(super) async fn heads_at_standby(&self, standby: &Hint) -> Vec<Signed<Statement>> {
         let request = PeerRequest::LastHeads { tenure: self.id.next() };
         let ask = async |hint: Hint| {
             let peer = Peer::new(self.replica(), &hint);
@@ -88,6 +93,6 @@ impl LocalTenure {
         for address in &standby.addresses {
             asked.push(ask(Hint { addresses: vec![address.clone()], ..standby.clone() }));
         }
-        Some(join_all(asked).await.into_iter().flatten().collect())
+        join_all(asked).await.into_iter().flatten().collect()
     }
 }

@@ -224,3 +224,22 @@ fn a_replica_that_returns_with_its_hold_unsaved_stops_no_group_that_was_reopened
         other.send_text(other.id().stream(), "served").await.unwrap();
     });
 }
+
+/// K2145
+#[test]
+fn a_standby_that_was_cut_off_at_the_start_shows_such_a_rollback_once_it_is_back() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (writer, standby) = (scene.member().await, add_standby(&scene).await);
+        let disks = scene.first.back_up();
+        scene.say("saved").await;
+        sleep(seconds(1)).await;
+        crate::stage::part(&scene, &scene.first, &standby);
+        scene.first.restore(&disks).await;
+        writer.group.send_text(scene.stream, "meanwhile").await.unwrap();
+        sleep(seconds(20)).await;
+        scene.world.heal();
+        sleep(seconds(30)).await;
+        assert!(writer.group.send_text(scene.stream, "another").await.is_err());
+    });
+}
