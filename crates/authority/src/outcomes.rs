@@ -18,6 +18,8 @@ pub enum Reopening {
     NeedsOwner { owner: PublicKey },
     /// No other server that knows its chain has answered.
     NoAnswer,
+    /// Its witness knows of a standby that was named after the backup.
+    ForgottenStandby,
     /// Another server with this one's key is running.
     Twin,
     /// Another reopening by a copy of this server outranks the one that this copy went on by.

@@ -12,11 +12,17 @@ use crate::{HolderRow, LeaseStep, Phase, StandbyRow, TenureState, View};
 /// The rows that a server keeps as a witness. Past this, further groups find no witness in it.
 pub const WITNESSED_MAX: usize = 400_000;
 
+/// All of a group's appointments share it, so that a restored server can ask about those that it has forgotten.
+pub fn lease_name(group: GroupId) -> u64 {
+    let Hash(bytes) = hash(Tag::Server, &("lease", group));
+    u64::from_le_bytes(std::array::from_fn(|index| bytes[index]))
+}
+
 impl TenureState {
     /// It follows from the key, so a server that has gone back names the appointment as it did before.
     fn lease_id(&self, appointment: Hash) -> LeaseId {
         let Hash(bytes) = hash(Tag::Server, &("lease", &self.key, appointment));
-        let name = u64::from_le_bytes(std::array::from_fn(|index| bytes[index]));
+        let name = lease_name(self.id.group);
         LeaseId { name, secret: std::array::from_fn(|index| bytes[16 + index]) }
     }
 }

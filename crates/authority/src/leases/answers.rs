@@ -9,7 +9,7 @@ use guildhall_replica::lease_round::{Role, Round, Subject};
 use guildhall_replica::peer::PeerFrame;
 use guildhall_replica::{Floor, Load, Shard, bad_request};
 use guildhall_tenure::lease::{
-    Answer, HolderInput, LeaseId, Question, ROUND_MAX, Reply, StandbyInput,
+    Answer, HolderInput, LeaseId, Question, ROUND_MAX, Reply, Seat, StandbyInput, named,
 };
 
 use super::log;
@@ -179,6 +179,20 @@ impl Authority {
         let (answers, first) = (asked.iter().map(answer).collect(), &replica.shards[0].log);
         let time = first.unconfirmed_time().is_none().then(|| first.now());
         Ok(PeerFrame::Leases(Reply { version, changed, answers, time }))
+    }
+
+    /// See [`guildhall_replica::peer::PeerRequest::OtherLease`].
+    pub(crate) async fn other_lease(
+        &self,
+        name: u64,
+        seat: Seat,
+        held: Option<LeaseId>,
+    ) -> guildhall_replica::Answer<PeerFrame> {
+        let _ticket = self.replica.admission.admit(vec![Load::Errands])?;
+        let view = log::current(&self.replica.shards[0]).await?;
+        let mut rows = view.leases.witnesses.range(named(name..=name));
+        let is_there = rows.any(|(id, row)| Some(*id) != held && row.threatens(seat));
+        Ok(if is_there { PeerFrame::Yes } else { PeerFrame::No })
     }
 
     /// Anyone may name this server as a witness. Half of the room is kept for servers whose groups it knows.

@@ -8,13 +8,15 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use guildhall_flow::{RETRY_MAX, WAIT_LIMIT, backoff};
 use guildhall_host::Lane;
-use guildhall_machine::{Group, Known};
+use guildhall_machine::{Group, Known, lease_name};
 use guildhall_protocol::{Chain, Hint, PublicKey};
+use guildhall_replica::peer::{PeerFrame, PeerRequest};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::Authority;
 use crate::comparing::Filed;
+use crate::leases::seat_of;
 use crate::peers::Peer;
 use crate::witnesses::{possible_rivals, witnesses_of};
 
@@ -86,6 +88,19 @@ impl<'a> Others<'a> {
         false
     }
 
+    /// Whether the named witness has a lease for the group that this server has forgotten, with its
+    /// standby. `None` if it does not say.
+    pub async fn has_forgotten_lease(&self, chain: &Chain) -> Option<bool> {
+        let Some(witness) = self.authority.named_witness() else { return Some(false) };
+        let (group, other) = (chain.group(), self.other(&witness));
+        let held =
+            self.authority.replica.shard(group).view().leases.holders.get(&group).map(|it| it.id);
+        let request =
+            PeerRequest::OtherLease { name: lease_name(group), seat: seat_of(chain), held };
+        let ask = || other.link.ask(&request, Lane::Live, WAIT_LIMIT);
+        Some(matches!(self.insist(&other, ask).await?, PeerFrame::Yes))
+    }
+
     /// The servers that are shown the loss by which `copy` goes on.
     fn audience(&self, copy: &Group) -> Vec<Arc<Other>> {
         let before = self.authority.replica.known(copy.id().group);
@@ -116,13 +131,21 @@ impl<'a> Others<'a> {
     /// Shows `known` to that server, and learns what it has filed.
     async fn call(&self, other: &Other, known: &Known) -> Option<Filed> {
         let (way, group) = ((&other.link, Lane::Live), known.chain.group());
+        self.insist(other, || self.authority.compare(way, group, Some(known))).await?
+    }
+
+    /// Repeats a call to `other` until that answers, or has let a whole wait pass.
+    async fn insist<T, F>(&self, other: &Other, call: impl Fn() -> F) -> Option<T>
+    where
+        F: Future<Output = Option<T>>,
+    {
         let insist = async {
             for failures in 1.. {
                 if other.is_silent.load(Ordering::Relaxed) {
                     break;
                 }
-                if let Some(filed) = self.authority.compare(way, group, Some(known)).await {
-                    return filed;
+                if let Some(answer) = call().await {
+                    return Some(answer);
                 }
                 let random = self.authority.replica.host.random.below(u64::MAX);
                 sleep(backoff(failures, RETRY_MAX, random)).await;

@@ -217,6 +217,7 @@ fn answer_owner(outcome: Reopening) -> Answer<()> {
     match outcome {
         Reopening::NoAnswer
         | Reopening::HandedOn
+        | Reopening::ForgottenStandby
         | Reopening::Twin
         | Reopening::Unfenced { .. }
         | Reopening::Objections => Err(Problem::Stopped)?,

@@ -118,7 +118,17 @@ impl<'a> Run<'a> {
                     authority.tenure(copy.id()).hear_witnesses().await;
                     self.compare(group).await
                 }
-                Step::Watch => !self.has_twin.get_or_init(|| authority.has_twin()).await,
+                Step::Watch => {
+                    // An unbound standby that the chain names has answered by now.
+                    if self.unbound_standby(&known).is_none() {
+                        match self.others.has_forgotten_lease(&known.chain).await {
+                            None => break Some(Reopening::NoAnswer),
+                            Some(true) => break Some(Reopening::ForgottenStandby),
+                            Some(false) => {}
+                        }
+                    }
+                    !self.has_twin.get_or_init(|| authority.has_twin()).await
+                }
                 Step::Store => match authority.store_loss(&copy, &known).await {
                     Ok(chain) => stored.replace(chain).is_none(),
                     Err(refusal) => break Some(refusal),

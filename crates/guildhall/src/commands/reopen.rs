@@ -107,6 +107,10 @@ fn explain(outcome: &Reopening) -> (String, Option<&'static str>) {
             "repeat this when its members' homes are up; or add --risk-fork, if no other copy of this \
              server runs",
         ),
+        Reopening::ForgottenStandby => held(
+            "its witness knows of a standby that was named after this copy, and may have rescued it",
+            "ask each owner to run `guildhall rescue GROUP`; or add --risk-fork, if that standby is off for good",
+        ),
         Reopening::Twin => held(
             "another server with this one's key is running, as its witnesses show",
             "if this is a trial, stop it; otherwise stop the old machines, and repeat this",

@@ -164,8 +164,8 @@ fn circles_that_were_made_and_left_leave_nothing_in_memory_or_in_the_store() {
     (0..2).for_each(|_| round(&mut rig));
     let cost = rig.measure("8,192 more circles", |rig| (0..8).for_each(|_| round(rig)));
     assert!(cost.peak < 16 * MIB && cost.kept < 64 * KIB as i64);
-    // The root, the tenure and the group-wide stream, each stored twice.
-    assert_eq!(rig.state.archive.store.spaces().len(), 2 * 3);
+    // The root, the log's beginning, the tenure and the group-wide stream, each stored twice.
+    assert_eq!(rig.state.archive.store.spaces().len(), 2 * 4);
     rig.restart();
     assert_eq!(rig.view().groups[&rig.id].streams.len(), 1);
 }

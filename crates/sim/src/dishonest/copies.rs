@@ -104,7 +104,7 @@ pub fn group(request: &PeerRequest) -> Option<GroupId> {
         | PeerRequest::Foretold { tenure, .. }
         | PeerRequest::Inherit { tenure, .. }
         | PeerRequest::Fate { tenure, .. } => Some(tenure.group),
-        PeerRequest::Cards { .. } => None,
+        PeerRequest::Cards { .. } | PeerRequest::OtherLease { .. } => None,
         PeerRequest::Leases(_) | PeerRequest::Leaves { .. } | PeerRequest::Beat(_) => None,
     }
 }

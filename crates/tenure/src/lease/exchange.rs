@@ -153,7 +153,8 @@ impl<W: Clone + PartialEq, T: Copy> Exchange<W, T> {
     }
 }
 
-fn named(names: RangeInclusive<u64>) -> RangeInclusive<LeaseId> {
+/// The ids that have one of `names`.
+pub fn named(names: RangeInclusive<u64>) -> RangeInclusive<LeaseId> {
     let id = |name, byte| LeaseId { name, secret: [byte; 16] };
     id(*names.start(), u8::MIN)..=id(*names.end(), u8::MAX)
 }

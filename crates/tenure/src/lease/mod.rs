@@ -18,7 +18,7 @@ mod message;
 mod standby;
 mod witness;
 
-pub use exchange::{Exchange, ROUND_MAX, Reply};
+pub use exchange::{Exchange, ROUND_MAX, Reply, named};
 pub use holder::{Holder, HolderInput};
 pub use journal::{Journal, Version};
 pub use message::{

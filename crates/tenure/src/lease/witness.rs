@@ -87,6 +87,13 @@ impl Witness {
         }
     }
 
+    /// Whether its standby has rescued the group from `seat` or a later one, or yet may.
+    pub fn threatens(&self, seat: Seat) -> bool {
+        self.seat >= seat
+            && self.has_heard_authority
+            && (!self.is_dismissed || !self.words.is_empty())
+    }
+
     /// Whether the row may go, now that the asker of `question` has stopped asking that. A word stays
     /// for good, for a standby that goes back to before its rescue.
     pub fn ends_with<W>(&self, question: &Question<W>) -> bool {

@@ -734,3 +734,32 @@ fn a_backup_from_before_the_standbys_lease_is_not_reopened_while_that_is_cut_off
         scene.owner.reopen_risking_fork(Some(&site.hint())).await.unwrap();
     });
 }
+
+/// K2147
+#[test]
+fn nor_is_it_on_the_word_of_a_home_that_has_not_heard_of_the_standby() {
+    for is_rescued in [true, false] {
+        run(async {
+            let mut scene = Scene::new(Policy::Full).await;
+            let (standby, witness) = (scene.site("standby").await, scene.home("witness").await);
+            let home = add_witness(&scene, "home").await;
+            scene.first.config.witness = Some(witness.hint());
+            let site = &scene.first;
+            name_witness(site, &witness);
+            let keeper = Keeper::new(&scene.world, "keeper", site);
+            keeper.back_up().await.unwrap();
+            home.crash_all();
+            scene.owner.set_standby(Some(&standby.hint())).await.unwrap();
+            sleep(seconds(5)).await;
+            site.crash_all();
+            if is_rescued {
+                scene.owner.rescue(None).await.unwrap();
+            }
+            [site, &home].into_iter().for_each(|site| part(&scene, site, &standby));
+            home.start_all().await;
+            keeper.restore(site, &[0]).await;
+            let held = [(scene.owner.id(), Reopening::ForgottenStandby)];
+            assert_eq!(site.server(0).reopen(false).await.unwrap(), held);
+        });
+    }
+}

@@ -1,0 +1,16 @@
+# K2147: a backup that knew of no standby was reopened beside its rescue
+
+**Fixed, for a server that names a witness.** Found by a tester, a model, on real processes.
+
+The backup is older than the standby's naming, and the only home has been down since. The owner rescues the group. The operator restores the server behind a cut, the stale home answers, and the standing order reopens it. The named witness had given its word, but could not tell for which group.
+
+**Fix.** The public half of a lease's id now follows from the group's id. Before it stores a loss, a server asks its named witness whether it has a live lease of that name which the log lacks. A lease from before the group last came to this server does not count.
+
+| Not taken, by reasoning | Why |
+|---|---|
+| The witness files each chain | It would cost by the group, and by each record. |
+| A name under the server's secret key | The log makes the id, and a handoff carries it. |
+
+**Cost.** One call for each reopened group. Whoever knows a group's id can ask the witness whether it has a standby, which the chain shows anyway. They can also plant such a lease, and the operator then needs `--risk-fork`.
+
+**Test.** `two_of_three::nor_is_it_on_the_word_of_a_home_that_has_not_heard_of_the_standby`.
