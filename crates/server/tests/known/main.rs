@@ -14,6 +14,7 @@ mod greedy_users;
 mod healed_splits;
 mod leaving;
 mod leftovers;
+mod silent_hints;
 mod slow_phones;
 #[allow(dead_code)]
 mod stage;

@@ -1,4 +1,6 @@
-# K2181: a dark hint cost every newcomer a second
+# K2181: a silent hint costs every newcomer a second
+
+**Open** for a frozen server, which is what opening night has. It is 400 ms for one that takes no connection.
 
 **Found by** a quarter of opening night on 56 machines. From 5 s after a provider went dark, each join at each healthy home took a second more: 1,235 ms at the largest, where it had taken 230.
 
@@ -12,7 +14,16 @@
 
 All replicas are dialled after 150 ms, since the call itself tries its second only after 350. If the first was only far, the other dials are dropped.
 
-**What is left.** Such a join still takes 400 ms more. A hint whose name takes over 250 ms to resolve may be given up although it would have been in time. A frozen process takes connections, and costs the second.
-So does any dark hint in TypeScript, since a browser cannot see a connection being made.
+With `far-phones.toml`'s network under `packets`, at 60 joins a second, one run each:
 
-**Tests.** `a_hint_that_takes_no_connection_costs_under_half_a_second` and `a_far_hint_is_heard_although_one_of_its_replicas_takes_no_connection`.
+| A European home's joins: median; p99, ms | Calm | The hint is silent |
+|---|---|---|
+| Its process is frozen | 269; 507 | 1,281; 1,453 |
+| Its packets are dropped too | 262; 413 | 665; 818 |
+
+**The wrong guess** was that the lab's `dark` drops packets. It freezes processes, whose kernel still takes connections, so this change gains nothing on opening night.
+A frozen hint cannot be told from a busy one by any sign, so giving it less time weakens the promise as the first option does.
+
+**Also left.** A hint whose name takes over 250 ms to resolve may be given up although it would have been in time. TypeScript waits the second for any silent hint, since a browser cannot see a connection being made.
+
+**Tests.** `a_hint_that_takes_no_connection_costs_under_half_a_second` and `a_far_hint_is_heard_although_one_of_its_replicas_takes_no_connection`. The expected failure is `a_frozen_hint_slows_no_newcomer`.
