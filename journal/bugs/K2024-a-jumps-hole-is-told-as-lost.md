@@ -10,6 +10,6 @@ After the next loss it is told of the hole, [as the protocol says](../../docs/sp
 | Option | Why not |
 |---|---|
 | Leave out holes that the saved state knows | A state can learn of the jump after a crash that lost the heads from before it. |
-| No jump for a group of that second | It takes a mark in each tenure, and circles of that second would still jump. The jump costs one commit. |
+| No jump for a group of that second | It takes a mark in each tenure, and the jump costs one commit. A stream that is made just after a start may also have been made before it, and now always jumps. |
 
 **Tests.** That test now kills the server after the founding, and failed so every time with its old expectation. It now expects exactly the holes between the commits that the stream has. `a_restored_group_is_reopened_…` checks the words.

@@ -25,7 +25,16 @@ Each publication with a commit sends a small frame to each fellow. With one repl
 
 **What it does not cover.** A wrong refusal changes no head. A fault between the comparison and the signature is not seen. A handoff's copy is not held back, and is checked by its target and the owner's mandate. A log with one voter has nobody to ask.
 
-**Withdrawn.** It is commit `4cfa3ea2`, and was taken back the same day. With it two tests failed that pass without it, and neither was traced:
-`promises::thousands_of_circles_that_are_made_just_before_the_freeze_…`, where a replica did not serve within 60 s, and `false_waits::a_forged_word_…`, at 15.6 s against 15.
-It may only have moved their draws, and so have uncovered faults that are still there. Put it back, and trace both.
-Seed 18 of the simulation also failed at `b94e7ce0`, which has it: a tail stayed one commit short. Seeds 0 to 95 pass without it.
+**Withdrawn.** It is commit `4cfa3ea2`, and was taken back the same day, since three tests failed with it. All three are traced, and none was its fault. It had moved their draws.
+
+| Failure | Cause | Seen without it |
+|---|---|---|
+| The simulation's seed 18 at `b94e7ce0`: a tail stayed one commit short | [K2020](../bugs/K2020-a-homes-replicas-relay-in-a-circle.md) | Yes, staged |
+| `false_waits::a_forged_word_…`, at 15.6 s against 15 | [K2021](../bugs/K2021-statuses-buy-a-home-time.md) | Yes, for another seed |
+| `promises::thousands_of_circles_…`: a replica did not serve within 60 s | The test leaves 8 MiB of disk, and those circles' checkpoint does not fit. The replicas then rightly say that they are unfit, and go on. The test passed only if all three had caught up before that was first tried. | Yes, after unrelated changes |
+
+**Why it stays out: its cost.** In `smoke`, the authority took 21 to 29% more processor time than 0.6.0 with it, and 7% more without it. Those are runs of different builds, so the share is a guess.
+It sends six frames for each publication, where the log's round has eight messages, and each join at a follower waits for one more crossing between zones.
+
+Not tried, on top of [the beat](the-logs-pipeline.md), which makes publications rarer under load: have only voters send sums, and have a feed that waits take its next turn in place of a task.
+It changes the timing of every test of the server, so it needs a whole run of them and of the simulation.
