@@ -171,6 +171,7 @@ impl HomeEnd {
             Event::Changed => {
                 let Some(trunk) = &mut self.trunk else { return };
                 let (peer, sent) = (trunk.peer, trunk.changing.take());
+                let sent = sent.filter(|_| self.outage.is_none());
                 sent.inspect(|sent| self.peers[peer].rtt.sample(now - *sent));
                 self.heard(peer, now);
             }

@@ -97,6 +97,8 @@ impl HomeEnd {
         let was_searching = std::mem::take(&mut self.tries) > 0;
         if self.outage.is_some() {
             self.forgive_sends();
+            // An outage is no measure of the path.
+            self.trunk.iter_mut().flat_map(|it| &mut it.changing).for_each(|sent| *sent = now);
         }
         (self.turn, self.retry_at, self.outage, self.refusal) = (0, now, None, None);
         self.release_held(is_new_trunk);

@@ -438,3 +438,14 @@ fn a_busy_home_has_spares_ready_for_its_first_requests_to_a_successor() {
     (0..46).for_each(|_| drop(rig.request(JOIN)));
     assert_eq!(rig.loads(), [26, 10, 10]);
 }
+
+#[test]
+fn a_change_that_waits_through_an_outage_is_no_measure_of_the_path() {
+    let mut rig = Rig::established(0);
+    let before = rig.end.timeout(0);
+    rig.tell(Event::Change(GroupId::ZERO, 0, Change::AddReader(PublicKey([1; 32]))));
+    rig.wait(5000);
+    assert!(rig.end.outage().is_some());
+    rig.tell(Event::Changed);
+    assert_eq!(rig.end.timeout(0), before, "K2025");
+}
