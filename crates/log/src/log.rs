@@ -179,6 +179,11 @@ impl<M: Machine> Log<M> {
         self.0.replica.until_service(|service| service != Service::Refusing).await;
     }
 
+    /// When it last stopped refusing callers.
+    pub fn returned_at(&self) -> Option<tokio::time::Instant> {
+        *self.0.replica.returned_at.lock()
+    }
+
     /// The agreed time in Unix seconds. It follows two replicas' clocks, but not through a leap
     /// that nobody has confirmed. It never falls or stands still, is never below the time of a
     /// published command, and advances without entries. It is 0 until anything is known.

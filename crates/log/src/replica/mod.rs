@@ -86,6 +86,8 @@ pub struct Replica {
     peers_heard_at: Instant,
     contacts: Mutex<Contacts>,
     service: watch::Sender<Service>,
+    /// When it last stopped refusing callers.
+    pub returned_at: Mutex<Option<Instant>>,
     orders: mpsc::UnboundedSender<Order>,
 }
 
@@ -191,6 +193,7 @@ impl Replica {
             call_was_slow: Notify::new(),
             peers_heard_at: Instant::now() + timing::HEAR_PEERS,
             service: watch::Sender::new(Service::Waiting),
+            returned_at: Mutex::default(),
             orders,
         }
     }
@@ -295,6 +298,9 @@ impl Replica {
         };
         let leads = service.route().is_some_and(|route| route.leader == self.config.replica)
             && state.overdue_at().is_some_and(|at| now < at);
+        if self.service() == Service::Refusing && service != Service::Refusing {
+            *self.returned_at.lock() = Some(now);
+        }
         self.service.send_if_modified(|old| std::mem::replace(old, service) != service);
         self.leads.send_if_modified(|old| std::mem::replace(old, leads) != leads);
         result

@@ -31,3 +31,30 @@ fn a_write_takes_a_connection_and_one_round_trip_whichever_replica_dies() {
         });
     }
 }
+
+#[test]
+fn a_held_write_is_not_refused_although_the_logs_come_back_one_by_one() {
+    for seed in 0..20 {
+        run(async {
+            let config = guildhall_server::Config { logs: 4, ..config("first", 3) };
+            let scene = Scene::configured(seed, config, Policy::Full).await;
+            let home = scene.home("home").await;
+            let user = scene.resident(&home).await;
+            let _session = scene.join(&user).await;
+            scene.first.each(|node| node.set_disk_delay(ms(1), ms(40)));
+            let before = user.tap.requests().len();
+            scene.first.each(guildhall_testhost::Node::pause);
+            let resume = async {
+                sleep(seconds(5)).await;
+                for replica in scene.first.replicas() {
+                    sleep(ms((seed * 37 + replica as u64 * 53) % 150)).await;
+                    scene.first.node(replica).resume();
+                }
+            };
+            tokio::join!(user.group.send_text(scene.stream, "held"), resume).0.unwrap();
+            let sent = user.tap.requests().split_off(before);
+            let is_carried = |it: &&_| matches!(it, guildhall_protocol::Request::ViaHome { .. });
+            assert_eq!(sent.iter().filter(is_carried).count(), 1, "K1660: seed {seed}");
+        });
+    }
+}
