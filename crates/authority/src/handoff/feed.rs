@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::try_join;
 use guildhall_flow::{CALL_LIMIT, UPKEEP_PERIOD, WAIT_LIMIT, backoff};
 use guildhall_host::{Duty, Lane};
-use guildhall_machine::{Ancestry, Command, Group, Misdated, NextStep, Taken, diff};
+use guildhall_machine::{Ancestry, Command, Group, Misdated, NextStep, Taken};
 use guildhall_protocol::{Chain, HandoffOutcome, Hint, StreamId, Time};
 use guildhall_replica::peer::{PeerFrame, PeerRequest};
 use tokio::sync::Semaphore;
@@ -29,14 +29,6 @@ pub(super) const CUT_PERIOD: Duration = Duration::from_millis(250);
 pub(super) fn standby_of(Group { tenure, .. }: &Group) -> Option<&Hint> {
     let target = tenure.outgoing().map(|attempt| attempt.target.server);
     tenure.standby().filter(|it| tenure.governs() && target != Some(it.server))
-}
-
-/// Whether a standby that has the view `old` lacks anything of `new`.
-pub(super) fn has_news(old: &Group, new: &Group) -> bool {
-    old.tenure.chain.last() != new.tenure.chain.last()
-        || new.tenure.refusals.since(&old.tenure.refusals).next().is_some()
-        || diff(&old.streams, &new.streams)
-            .any(|(_, old, new)| old.map(|it| it.size()) != new.map(|it| it.size()))
 }
 
 pub struct Feed {

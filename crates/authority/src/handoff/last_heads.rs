@@ -85,7 +85,6 @@ impl LocalTenure {
         let ask = async |hint: Hint| {
             let peer = Peer::new(self.replica(), &hint);
             let answer = peer.ask(&request, Lane::Live, WITNESS_WAIT).await;
-            peer.close();
             let PeerFrame::Relayed(statement) = answer? else { return None };
             Some(statement)
         };

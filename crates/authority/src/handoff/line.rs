@@ -19,7 +19,8 @@ use tokio::sync::Semaphore;
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::time::sleep;
 
-use super::feed::{CUT_PERIOD, Feed, Turn, has_news, standby_of};
+use super::feed::{CUT_PERIOD, Feed, Turn, standby_of};
+use super::sender::has_news;
 use crate::Authority;
 use crate::peers::Peer;
 

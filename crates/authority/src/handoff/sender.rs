@@ -23,6 +23,14 @@ pub const REQUESTS_MAX: usize = 60;
 /// Refusals in one request, to which they add about 70 KiB.
 const REFUSALS_MAX: usize = 1024;
 
+/// Whether a copy of `old` lacks anything of `new`.
+pub fn has_news(old: &Group, new: &Group) -> bool {
+    old.tenure.chain.last() != new.tenure.chain.last()
+        || new.tenure.refusals.since(&old.tenure.refusals).next().is_some()
+        || diff(&old.streams, &new.streams)
+            .any(|(_, old, new)| old.map(|it| it.size()) != new.map(|it| it.size()))
+}
+
 /// What a request carries.
 struct Cargo {
     /// Where its runs end.
@@ -124,6 +132,11 @@ impl Sender {
         self.thirds = 2;
         self.send(Pass::of_streams(group, starts), NextStep::Wait, true, &mut 0).await?;
         self.finish().await.map(drop)
+    }
+
+    /// Whether a pass of `group` would carry anything.
+    pub fn lacks_any_of(&self, group: &Group) -> bool {
+        self.sent.as_ref().is_none_or(|sent| has_news(sent, group))
     }
 
     pub fn unconfirmed_bytes(&self) -> usize {

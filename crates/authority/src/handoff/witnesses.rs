@@ -138,13 +138,16 @@ impl LocalTenure {
         if hint.server == replica.config.key.public() {
             return Some(replica.known(group).map(|known| replica.chain_part(&known, 0)));
         }
-        let chain = self.glance()?.group.tenure.chain.clone();
-        let (known, last) = (chain.records().len() as u32, Some(chain.last()));
+        let tenure = self.glance()?.group.tenure.clone();
+        let (known, last) = (tenure.chain.records().len() as u32, Some(tenure.chain.last()));
         let peer = Peer::new(replica, hint);
         let answer =
             peer.request(&Request::Chain { group, known, last }, Lane::Live, WITNESS_WAIT).await;
-        // Hundreds of servers may be asked, and most of them nothing more.
-        peer.close();
+        // Hundreds of servers may be asked, and most of them nothing more. But thousands of groups
+        // may have one counterpart.
+        if tenure.counterpart().is_none_or(|it| it.server != hint.server) {
+            peer.close();
+        }
         match answer? {
             Frame::Chain(part) => {
                 replica.learn(group, &part);

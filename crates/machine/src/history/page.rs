@@ -67,7 +67,7 @@ impl Reader<'_> {
         }
         let screen = &self.stream.memo.screens[usize::from(window.skips())];
         let asked = (wanted.clone(), window);
-        if let Some((_, page)) = screen.get().filter(|(kept, _)| *kept == asked) {
+        if let Some((_, page)) = screen.get().map(Box::as_ref).filter(|(kept, _)| *kept == asked) {
             return Ok(Some(page.clone()));
         }
         let page = match window.skips() {
@@ -76,7 +76,7 @@ impl Reader<'_> {
         };
         let is_screen = wanted.end == self.stream.size() && !window.is_forwards();
         if is_screen && page.weight() <= SCREEN_BYTES_MAX.min(bytes_max) {
-            screen.get_or_init(|| (asked, page.clone()));
+            screen.get_or_init(|| Box::new((asked, page.clone())));
         }
         Ok(Some(page))
     }

@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Source;
-use super::pacing::NOTICE_REQUESTS_MAX;
+use super::pacing::{NOTICE_PASSES, NOTICE_REQUESTS_MAX};
 use super::tasks::{Done, Gauges, Question, Seen, Stage, Step, Task};
 use crate::LocalTenure;
 use crate::handoff::courier::{Courier, Failure, Pace, again};
@@ -109,7 +109,7 @@ impl Driver {
             }
             Task::SendDates { target_lead_s } => self.send_dates(target_lead_s).await?,
             Task::Announce => self.announce(),
-            Task::Trickle { due, .. } => self.trickle(due).await?,
+            Task::Trickle { number, due } => self.trickle(number, due).await?,
             Task::SendRemainder => {
                 let (group, heads) = (self.group.clone(), self.group.heads_digest());
                 self.heads = heads;
@@ -316,12 +316,15 @@ impl Driver {
         Done::Yes
     }
 
-    async fn trickle(&mut self, due: Instant) -> Result<Done, Failure> {
+    async fn trickle(&mut self, number: u32, due: Instant) -> Result<Done, Failure> {
         self.sender()?.until_fewer_than(NOTICE_REQUESTS_MAX).await?;
         let group = latest(&self.local, self.number).filter(|_| Instant::now() < due);
         let (sender, was_in_time) = (self.sender()?, group.is_some());
         if let Some(group) = group {
-            sender.pass(group, NextStep::Wait, false).await?;
+            // The last few go even if they are empty, so that no freeze follows a target's silence.
+            if number + NOTICE_REQUESTS_MAX as u32 >= NOTICE_PASSES || sender.lacks_any_of(&group) {
+                sender.pass(group, NextStep::Wait, false).await?;
+            }
             sender.meanwhile(sleep_until(due)).await?;
         }
         Ok(Done::Trickled { was_in_time, unconfirmed_bytes: sender.unconfirmed_bytes() })

@@ -57,8 +57,11 @@ pub(super) struct Memo {
     pub open_block: OnceLock<Arc<Block>>,
     pub head_peaks: OnceLock<Vec<Hash>>,
     /// The first screen of slots, and of messages, that was asked for. In a rush it is everyone's.
-    pub screens: [OnceLock<((Positions, Window), Page)>; 2],
+    pub screens: [OnceLock<Box<Screen>>; 2],
 }
+
+/// What was asked for, and its page.
+type Screen = ((Positions, Window), Page);
 
 impl Clone for Memo {
     fn clone(&self) -> Self {
