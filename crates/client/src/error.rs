@@ -178,7 +178,7 @@ impl Error {
     }
 
     /// Whether it is a server's no, which says that nothing was done.
-    fn is_refusal(&self) -> bool {
+    pub(crate) fn is_refusal(&self) -> bool {
         matches!(
             self,
             Self::InviteInvalid

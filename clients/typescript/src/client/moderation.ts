@@ -12,6 +12,8 @@ import type { Group } from "./group.js";
 
 /** Bans are committed four at a time, so a full request of them would be long in answering. */
 const REQUEST_ENTRIES = 64;
+/** A group may have a thousand channels, most of them short. */
+const STREAMS_AT_ONCE = 4;
 const NO_SLOTS = { kind: "From", start: 0n, count: 0 } as const;
 
 /** Everyone who has joined `stream` by one invite since a time by the authority's clock, unless they now have a role there. */
@@ -71,23 +73,32 @@ export async function clearRaid(
     new Set(found.keys()),
     { banned: bans.length - unbanned.length, purged: 0, unmoderated: [] as Hash[], lasting: [] as [Hash, bigint][] },
   ];
-  for (const [stream, role] of await allStreams(group)) {
-    if (raid.stream !== group.id && raid.stream !== stream) continue;
-    if (role === "Member") cleared.unmoderated.push(stream);
-    else {
-      const { count, lasting } = await purgeTexts(group, stream, authors, raid.since, () => unpurged.add(stream));
-      [cleared.purged, cleared.lasting] = [cleared.purged + count, [...cleared.lasting, ...lasting]];
-    }
-  }
+  const moderated: Hash[] = [];
+  for (const [stream, role] of await allStreams(group))
+    if (raid.stream === group.id || raid.stream === stream)
+      (role === "Member" ? cleared.unmoderated : moderated).push(stream);
+  const clear = (stream: Hash) => purgeTexts(group, stream, authors, raid.since, () => unpurged.add(stream));
+  for (const { count, lasting } of await inFews(moderated, clear))
+    [cleared.purged, cleared.lasting] = [cleared.purged + count, [...cleared.lasting, ...lasting]];
   return { ...cleared, unbanned, unpurged: [...unpurged] };
 }
 
 /** Purges the messages and names of `authors` from the time `since` and the user's floor on, and says how many. It removes the application keys that they set last. For the group-wide stream it does so in every channel too. */
 export async function purgeAuthors(group: Group, stream: Hash, authors: ReadonlySet<Key>, since = 0): Promise<number> {
-  let count = 0;
-  for (const each of [stream, ...(stream === group.id ? (await listChannels(group)).keys() : [])])
-    count += (await purgeTexts(group, each, authors, since)).count;
-  return count;
+  const streams = [stream, ...(stream === group.id ? (await listChannels(group)).keys() : [])];
+  const cleared = await inFews(streams, (each) => purgeTexts(group, each, authors, since));
+  return cleared.reduce((sum, { count }) => sum + count, 0);
+}
+
+/** It ends with the first few streams among which one fails, once all of those have ended. */
+async function inFews<T>(streams: readonly Hash[], clear: (stream: Hash) => Promise<T>): Promise<T[]> {
+  const all: T[] = [];
+  for (let at = 0; at < streams.length; at += STREAMS_AT_ONCE) {
+    const some = streams.slice(at, at + STREAMS_AT_ONCE).map(clear);
+    await Promise.allSettled(some);
+    all.push(...(await Promise.all(some)));
+  }
+  return all;
 }
 
 async function purgeTexts(

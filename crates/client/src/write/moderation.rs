@@ -22,6 +22,8 @@ use crate::{Error, Group};
 const REQUEST_ENTRIES: usize = 64;
 /// Entries under way at once.
 const WAVE_ENTRIES: usize = 8 * REQUEST_ENTRIES;
+/// Streams that are cleared side by side. A group may have a thousand channels, most of them short.
+const STREAMS_AT_ONCE: usize = READS_MAX / 4;
 
 /// Everyone who has joined a stream by one invite since some time, unless they now have a role there.
 #[derive(Clone, Debug)]
@@ -148,26 +150,15 @@ impl Group {
         let refused = self.write_allowed(raid.stream, &bans, is_beyond_rights).await?;
         let unbanned = Vec::from_iter(refused.iter().filter_map(Entry::removes));
         // They wrote until they were banned, so the history is read again.
-        let (raiders, mut cleared) = (raiders.into_keys().collect(), Cleared::default());
         let (snapshot, is_group) = (self.snapshot().await?, raid.stream == self.id().stream());
         let streams = self.all_streams(&snapshot).await?;
+        let (mut moderated, mut unmoderated) = (Vec::new(), Vec::new());
         for (stream, role) in streams.into_iter().filter(|it| is_group || it.0 == raid.stream) {
-            match role {
-                Role::Member => cleared.unmoderated.push(stream),
-                _ => {
-                    let Traces { texts, lasting, unsettings } =
-                        self.traces_of(stream, &raiders, raid.since).await?;
-                    let contents = [purges(&texts), unsettings].concat();
-                    let refused = self.write_allowed(stream, &contents, is_beyond_rights).await?;
-                    cleared.lasting.extend(lasting);
-                    let left =
-                        refused.iter().flat_map(|it| it.content.named().into_owned()).flatten();
-                    cleared.purged += texts.len() - left.count();
-                    cleared.unpurged.extend(refused.first().map(|_| stream));
-                }
-            }
+            if role == Role::Member { &mut unmoderated } else { &mut moderated }.push(stream);
         }
-        Ok(Cleared { banned: bans.len() - unbanned.len(), unbanned, ..cleared })
+        let raiders = (&raiders.into_keys().collect(), raid.since);
+        let cleared = self.clear_streams(&moderated, raiders, is_beyond_rights).await?;
+        Ok(Cleared { banned: bans.len() - unbanned.len(), unbanned, unmoderated, ..cleared })
     }
 
     /// Purges the messages and names of `authors` from the time `since` and the user's floor on, and
@@ -191,18 +182,44 @@ impl Group {
     ) -> Result<Cleared, Error> {
         let channels =
             if stream == self.id().stream() { self.channels().await? } else { Vec::new() };
+        let channels = channels.into_iter().map(|(channel, _)| channel);
+        let streams = Vec::from_iter([stream].into_iter().chain(channels));
+        self.clear_streams(&streams, (authors, since), |_| false).await
+    }
+
+    /// It ends with the first few streams among which one fails.
+    async fn clear_streams(
+        &self,
+        streams: &[StreamId],
+        (authors, since): (&BTreeSet<PublicKey>, Time),
+        is_passed_over: fn(Refusal) -> bool,
+    ) -> Result<Cleared, Error> {
+        let clear = |&stream: &StreamId| async move {
+            let Traces { texts, lasting, unsettings } =
+                self.traces_of(stream, authors, since).await?;
+            let contents = [purges(&texts), unsettings].concat();
+            let refused = self.write_allowed(stream, &contents, is_passed_over).await?;
+            let left = refused.iter().flat_map(|it| it.content.named().into_owned()).flatten();
+            Ok::<_, Error>((texts.len() - left.count(), lasting, refused.first().map(|_| stream)))
+        };
         let mut cleared = Cleared::default();
-        for stream in [stream].into_iter().chain(channels.into_iter().map(|(channel, _)| channel)) {
-            let clear = async {
-                let traces = self.traces_of(stream, authors, since).await?;
-                let contents = [purges(&traces.texts), traces.unsettings].concat();
-                self.write_all(stream, &contents)
-                    .await
-                    .map(|()| (traces.texts.len(), traces.lasting))
-            };
-            let (purged, lasting) = clear.await.map_err(|it| it.after_changes(cleared.purged))?;
-            cleared.purged += purged;
-            cleared.lasting.extend(lasting);
+        for some in streams.chunks(STREAMS_AT_ONCE) {
+            let mut failure = None;
+            for outcome in join_all(Vec::from_iter(some.iter().map(clear))).await {
+                match outcome {
+                    Ok((purged, lasting, unpurged)) => {
+                        cleared.purged += purged;
+                        cleared.lasting.extend(lasting);
+                        cleared.unpurged.extend(unpurged);
+                    }
+                    Err(error) => {
+                        failure = failure.filter(|it: &Error| !it.is_refusal()).or(Some(error))
+                    }
+                }
+            }
+            if let Some(error) = failure {
+                return Err(error.after_changes(cleared.purged));
+            }
         }
         Ok(cleared)
     }
