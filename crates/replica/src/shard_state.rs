@@ -8,7 +8,7 @@ use guildhall_host::{Duties, Host};
 use guildhall_machine::footprint::Footprint;
 use guildhall_machine::history::{Archive, Reach, ReadError, Search};
 use guildhall_machine::{Census, Changes, Folded, Manifest, Process, TenureId, TenureState, View};
-use guildhall_protocol::{Hint, Salt};
+use guildhall_protocol::{GroupId, Hint, Salt};
 use guildhall_store::{Key, Space};
 use guildhall_tail::{Fanout, Hub, Hubs, Wakes};
 use parking_lot::Mutex;
@@ -50,6 +50,8 @@ pub struct ShardState {
     footprint: Mutex<Footprint>,
     /// Changes whenever a tenure changes phase.
     pub phases: watch::Sender<()>,
+    /// See [`Self::phases_of`].
+    group_phases: Mutex<BTreeMap<GroupId, watch::Sender<()>>>,
     /// That of the latest view, under whose lock it changes.
     census: Mutex<Census>,
     /// While this replica leads: takes the tenures that may have homes to tell of their chain.
@@ -127,6 +129,7 @@ impl ShardState {
             census: Census::of(&view).into(),
             views: watch::Sender::new(Arc::new(view)),
             phases: watch::Sender::new(()),
+            group_phases: Mutex::default(),
             untold: Mutex::default(),
             unreached_homes: Mutex::default(),
             hubs: Hubs::default(),
@@ -164,6 +167,17 @@ impl ShardState {
     pub fn unsettled(&self) -> Vec<Arc<TenureState>> {
         let (view, census) = self.census();
         census.unsettled.iter().map(|id| view.groups[id].tenure.clone()).collect()
+    }
+
+    pub fn unsettled_count(&self) -> usize {
+        self.census.lock().unsettled.len()
+    }
+
+    /// As [`Self::phases`], of one group. Hundreds may each wait for their own handoff.
+    pub fn phases_of(&self, group: GroupId) -> watch::Receiver<()> {
+        let mut all = self.group_phases.lock();
+        all.retain(|_, it| !it.is_closed());
+        all.entry(group).or_default().subscribe()
     }
 
     /// The latest view, and its census.
@@ -238,6 +252,13 @@ impl ShardState {
         });
         if changes.reset || !changes.phases.is_empty() {
             self.phases.send_replace(());
+            let (all, groups) = (self.group_phases.lock(), changes.phases.iter());
+            match changes.reset {
+                true => all.values().for_each(|it| it.send_replace(())),
+                false => {
+                    groups.filter_map(|id| all.get(&id.group)).for_each(|it| it.send_replace(()))
+                }
+            }
         }
         for id in changes.homes {
             self.untold.lock().take_if(|leader| leader.send(id).is_err());

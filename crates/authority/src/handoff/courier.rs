@@ -28,6 +28,9 @@ use super::patience::Patience;
 
 /// The pause between pings of one replica, while any request is under way.
 const PING_PAUSE: Duration = Duration::from_millis(50);
+/// With more handoffs under way than this the pause grows in proportion, up to so many times.
+const PINGERS_MAX: usize = 16;
+const PING_STRETCH_MAX: usize = 20;
 /// With its parity, a request that writers may wait for takes no more than a replica's connections.
 const URGENT_FRAGMENTS_MAX: usize = 15;
 /// A sender's third of the requests that each replica takes. The slowest would gather them all.
@@ -170,8 +173,15 @@ impl Courier {
                 }
                 tracing::trace!(replica, ?took, window_bytes, "pinged a handoff's target");
             }
-            sleep(if answer.is_some() { PING_PAUSE } else { RETRY_MAX }).await;
+            sleep(if answer.is_some() { self.ping_pause() } else { RETRY_MAX }).await;
         }
+    }
+
+    /// A crowd of handoffs must not slow itself down by its pings, which would make for more of them.
+    fn ping_pause(&self) -> Duration {
+        let under_way: usize =
+            self.replica.shards.iter().map(|it| it.state.unsettled_count()).sum();
+        PING_PAUSE * (under_way / PINGERS_MAX).clamp(1, PING_STRETCH_MAX) as u32
     }
 
     /// The first answer that any replica gives.

@@ -32,7 +32,7 @@ pub async fn order(local: LocalTenure, ask: Signed<Ask>, relay: Option<PublicKey
     cut.check_asker(&ask.value, relay).map_err(refuse)?;
     cut.group.member(&user).ok_or_else(|| refuse(Refusal::NoAccess))?;
 
-    let mut phases = local.shard().state.phases.subscribe();
+    let mut phases = local.shard().state.phases_of(local.id.group);
     let mut cut = cut.clone();
     let attempt = loop {
         let tenure = &cut.group.tenure;
