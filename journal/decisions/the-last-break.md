@@ -20,6 +20,7 @@ This release breaks once more, to formats that can grow, and takes in what chann
 | Overload | | Credit on trunks; the authority's signed word that it is full; a crowd's mark in the TLS name | | Built |
 | [New positions after an unclean stop](jumps.md) | `Jump`, and a list of them in the settings of any format | `Offsets`, after receipts | A table of the last unclean start. A file for a clean stop. | Built |
 | [The audience](gathered-checks-and-subtrees.md) | | Spot checks go together on trunks, and skipped runs carry subtrees | | Built |
+| [Many groups](many-groups.md) | | A large vouch's tree has buckets, and a staple up to 24 hashes; a home asks about its card for many groups | | Built |
 | Shelved copies | An entrustment that outlasts a loss | A stopped server's shortfall | A copy that is veiled | Built |
 | [Feeds](feeds-by-the-pair.md) | | A beat for each log and standby | Tables of beats and of waypoints; a copy's line | Built |
 | [Going on](one-way-to-go-on.md) | A `LossOrder` of version 2 lasts for its appointment | `Reopen` bears the owner's clock and her risk; a reply about leases bears a time | A count of alarms; beaten branches among rivals | Built |
