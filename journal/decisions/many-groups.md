@@ -6,7 +6,7 @@
 **How it was measured.** The lab seeds 100,000 groups of ten members on one server, with three other homes. The servers are then started on those files, with nobody online. `crates/client/examples/hand_away.rs` gives the owners' orders.
 Each figure is one run. "Quiet" is an AMD EPYC with 32 cores that ran nothing else. "Busy" is a machine of that size at a load of 40 to 140, where only processor time and bytes mean much.
 
-| One replica, 100,000 groups | 0.6.0 | Before, busy | Now, busy | Now, quiet |
+| One replica, 100,000 groups | 0.6.0 | Before, busy | After, busy | After, quiet |
 |---|---|---|---|---|
 | Memory, MiB | 3,100 | 3,200 | 2,540 | 2,220, with packed rosters |
 | Cores at rest | 1.2 | 0.05 | 0.01 | 0.01 |
@@ -63,7 +63,8 @@ Moving each last block to the store would take off a fifth. It was not tried, si
 **The wrong guess** was that the notice's sixteen empty passes were a third of a move. They were a twelfth.
 
 Processors bind. With the homes' 8 ms and the owner's 7, 421 moves take 24 of the 32 cores. The profile is flat, and its top is threads that sleep and wake.
-Two causes grow with the handoffs under way: each pinged three replicas every 50 ms, and each change of any phase woke every owner who waited. LAST_CHANGE
+Two causes grew with the handoffs under way: each pinged three replicas every 50 ms, and each change of any phase woke every owner who waited. Pings now slow down past 32 handoffs, and an owner waits for their own group.
+On the busy machine, with 600 at once beside 5,000 groups, a move fell from 16.9 and 18.3 core-ms to 11.6 and 14.2. The later build also has the logs' new beat and framing, so not all of that is these two. It was not run on the quiet one.
 
 By the command line, 16 at once, a move costs the source 41 ms beside 1,000 groups and 67 beside 60,000. The likely rest is erasure, which rewrites each file of 16 MiB that held one of the groups.
 
