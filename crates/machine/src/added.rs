@@ -9,6 +9,16 @@ use imbl::OrdMap;
 /// Each key begins with its table's tag. No value is empty.
 pub type AddedRows = OrdMap<Bytes, Bytes>;
 
+/// The tags. They are stored, so a new one goes at the end.
+#[repr(u8)]
+pub(crate) enum Table {
+    Sleepers = 1,
+    SleepersFootprint,
+    Beginning,
+    UntoldJoins,
+    UntoldCount,
+}
+
 /// What makes `new` of `old`. A row that has gone is empty.
 pub(crate) fn changes(old: &AddedRows, new: &AddedRows) -> AddedRows {
     crate::diff(old, new)

@@ -4,13 +4,14 @@
 use bytes::Bytes;
 use guildhall_protocol::{Time, decode, encode};
 
+use crate::added::Table;
 use crate::format::Rule;
 use crate::{Outcome, View};
 
 /// The key of its row among the [added](crate::added) ones of the first log.
-const EMPTIED: &[u8] = &[3];
+const EMPTIED: &[u8] = &[Table::Beginning as u8];
 /// That of the time of a log's first command, in each log.
-const BEGAN: &[u8] = &[3, 0];
+const BEGAN: &[u8] = &[Table::Beginning as u8, 0];
 
 impl View {
     /// Whether the server takes no group until its operator says again that it is new.

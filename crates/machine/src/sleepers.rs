@@ -3,11 +3,11 @@
 use bytes::Bytes;
 use guildhall_protocol::{PublicKey, Tag, decode, encode, hash};
 
+use crate::added::Table;
 use crate::{AddedRows, Outcome, SleepStep, Sleeper, View, diff};
 
-/// Tags of tables.
-const SLEEPERS: u8 = 1;
-const FOOTPRINT: u8 = 2;
+const SLEEPERS: u8 = Table::Sleepers as u8;
+const FOOTPRINT: u8 = Table::SleepersFootprint as u8;
 
 /// One user's devices. The one that has slept longest makes way.
 pub const SLEEPERS_MAX: usize = 8;

@@ -5,12 +5,12 @@ use bytes::Bytes;
 use guildhall_protocol::{Addressed, Entry, GroupId, Hint, PublicKey, Time, decode, encode};
 use serde::{Deserialize, Serialize};
 
+use crate::added::Table;
 use crate::format::Rule;
 use crate::{TenureId, View, Write, Written};
 
-/// Tags of tables.
-const JOINS: u8 = 3;
-const COUNT: u8 = 4;
+const JOINS: u8 = Table::UntoldJoins as u8;
+const COUNT: u8 = Table::UntoldCount as u8;
 
 /// In one log. A further one takes the place of one that waits for the same home, or else of the first.
 const UNTOLD_JOINS_MAX: u32 = 1 << 16;
