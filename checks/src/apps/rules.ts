@@ -36,6 +36,14 @@ function* replay(facts: readonly Fact[], reader: string, stream: string): Genera
   yield [null, stored];
 }
 
+/** A marker on a branch that a later backup has replaced covers only the copy from which that branch went on. */
+function reachOf(facts: readonly Fact[], { stream, slots }: Fact<"history">, marker: number): number {
+  const isOnBranch = ({ position }: Place) => Math.floor(position / 2 ** 40) === Math.floor(marker / 2 ** 40);
+  const shown = only(facts, "shown").flatMap((it) => (it.stream === stream ? it.slots : []));
+  const firstLost = shown.find((it) => it.firstLost !== null && isOnBranch(it))?.firstLost;
+  return slots.some(isOnBranch) || !firstLost ? marker : firstLost - 1;
+}
+
 function readings(facts: readonly Fact[]) {
   return only(facts, "lastApp").flatMap(({ reader, isLight }) =>
     only(facts, "history").map(({ stream, slots }) => ({ reader, isLight, stream, slots })),
@@ -113,9 +121,10 @@ export const APP_RULES = {
   },
   devicesAgreeOnWhatIsUnread({ facts }, expect) {
     for (const { user, readers } of only(facts, "inbox")) {
-      for (const { stream, slots } of only(facts, "history")) {
+      for (const history of only(facts, "history")) {
+        const { stream, slots } = history;
         const marked = only(facts, "marked").filter((it) => it.user === user && it.stream === stream);
-        const marker = Math.max(...marked.map(({ position }) => position));
+        const marker = reachOf(facts, history, Math.max(...marked.map(({ position }) => position)));
         const due = slots.filter((slot) => slot.position > marker && isMessage(slot)).length;
         for (const reader of readers) {
           const said = only(facts, "unread").findLast((it) => it.reader === reader && it.stream === stream);
