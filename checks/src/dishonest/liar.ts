@@ -109,7 +109,7 @@ export class Liar {
     const { request: relayed, lookup, time_left_ms } = request;
     async function* spoilt(spoil: (request: Relayed) => Relayed) {
       const pass = { tenure: lookup.value.tenure, record: null, time_left_ms, request: bare(spoil(relayed)) };
-      const up = versioned(Up, { kind: "Pass", ...pass, held: null, opening: null, card: null });
+      const up = versioned(Up, { kind: "Pass", ...pass, held: null, opening: null, card: null, more: [] });
       for await (const frame of mock.call(authority.addresses[0] ?? "", "trunk", up, signal)) yield frameOf(frame);
     }
     const scene = { truth, spoilt, asked, group, authority: authority.server, earlier, kept, signer, dice, signal };

@@ -40,6 +40,7 @@ export async function smothering({ root, keep, den, dice, note }: Stage): Promis
       held: null,
       opening: null,
       card: null,
+      more: [],
     });
     for (let left = COPIES; left > 0; left--, await sleep(20))
       for (const address of parseHint(keep.hint).addresses)

@@ -108,6 +108,7 @@ export class Spy {
       held: null,
       opening: null,
       card: null,
+      more: [],
     });
   }
 
@@ -123,12 +124,16 @@ export class Spy {
       held,
       opening: null,
       card: null,
+      more: [],
     });
   }
 
   /** Gives the first frame in hex, or nothing if the call failed. */
-  ask(up: Up): Promise<string> {
-    return this.first("trunk", versioned(Up, up));
+  async ask(up: Up): Promise<string> {
+    const answer = await this.first("trunk", versioned(Up, up));
+    // A server that cannot read the question shows nothing, so every rule would hold.
+    if (Buffer.from(answer, "hex").includes("malformed bytes")) throw new Error(`wire.ts has an outdated ${up.kind}`);
+    return answer;
   }
 
   /** As a client would send it. */

@@ -21,6 +21,8 @@ export async function staleHome({ root, note }: Stage): Promise<void> {
   const founder = await Founder.found(join(root, "owner-ghost"), ghost.hint);
   const [fooled, wary] = [await lodge(founder, cabin.hint), await lodge(founder, cabin.hint)];
   await restartAll(ghost.replicas, () => Promise.all(ghost.replicas.map(backUp)));
+  // After a start it serves only once its home has answered.
+  await founder.seenBy(founder.key).snapshot();
   await Promise.all(cabin.replicas.map((replica) => replica.stop()));
   await must("--profile", founder.profile, "handoff", founder.id, heirs.hint);
   const heir = founder.at(heirs.hint);

@@ -83,6 +83,7 @@ export const Up = variants({
     held: option(Held),
     opening: option(u64),
     card: option(signed(Card)),
+    more: list(bytes),
   },
   Backfill: { group: Hash, tenure: u32, stream: Hash, user: Key, from: u64, is_light: bool },
 });
