@@ -28,14 +28,18 @@ A home that says it is cut off, or that its link is full, is still left within 2
 ## Figures
 
 `extra/dead-home.toml`: 30,000 readers, two thirds of them at a home that is dark for 25 s, and an authority of three cores with 4,000 open files each. Release builds without LTO on 32 EPYC cores, one run each.
-The first was void, since its clients ran out of sockets and lagged by 7 s. The host took 479 and 141 core-seconds from them.
+The first was void, since its clients ran out of sockets and lagged by 7 s. The host took 479, 141 and 1 core-seconds from them, so the columns differ by more than the code.
 
-| | `c348da2e` | `e69c848f`, before guests and probes |
-|---|---|---|
-| Violations of `everyone_in`; of `no_gaps` | 7,920; 4,343 | 10 joins; 0 |
-| Tails back after the home is, p99 | Some never | 7.3 s |
-| The authority's processor time | 116 s | 59 s |
-| Joins: median; p99 | 1.0 s; 44.7 s | 0.12 s; 20.7 s |
+| | `c348da2e` | `e69c848f`, before guests and probes | `7e3710cc` |
+|---|---|---|---|
+| Violations of `everyone_in`; of `no_gaps` | 7,920; 4,343 | 10 joins; 0 | **0; 0** |
+| Tails back after the home is, p99 | Some never | 7.3 s | **5.9 s** |
+| The authority's processor time | 116 s | 59 s | 59 s |
+| Joins: median; p99 | 1.0 s; 44.7 s | 0.12 s; 20.7 s | 0.09 s; 4.4 s |
+
+The last misses the scenario's 500 ms for disturbed joins, with 1,054: the dark home is a hint in every link (K2181). As the home came back, a quarter of its joiners took 3 to 6 s, which was not traced.
+
+**Wrong guess:** that only a dead home needs watching. Once guests made way, some who had left a home that was merely late stayed out for 40 s.
 
 ## Left
 
