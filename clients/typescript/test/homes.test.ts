@@ -96,9 +96,11 @@ describe("spot checks", { concurrency: true }, () => {
     await changes;
     // Longer than the grace.
     await setTimeout(11_000);
+    // A home passes a group's checks on once a second.
+    while (user.count("home Check") <= 20) await setTimeout(100, null, { signal });
     assert.deepEqual([user.only("Reconnecting"), user.count("direct Open"), user.texts.length], [[], 0, 41]);
     assert.deepEqual([user.only("Handoff").length, user.only("StreamRemoved").length], [1, 1]);
-    assert.ok(user.count("home Check") > 20 && user.count("direct Chain") > 0, `${user.requests}`);
+    assert.ok(user.count("direct Chain") > 0, `${user.requests}`);
   });
 
   test("a home that only says to wait is gone around, also by the next request", limit, async ({ signal }) => {
