@@ -34,3 +34,6 @@ A replica answers only from entries that its own disk holds, so its callers wait
 | **The writer tells of a second slow append in a row, or of one that has taken a second** | Chosen. The replica then compares disks at once. That is the leader's own rule, so one hiccup still moves nothing. |
 
 In simulated time it yields within 1.25 s, with syncs of 500 ms or of 3 s. Rolls and trims do not count, since they are slow on any disk.
+
+On real processes, in `extra/zones-slow-disk.toml`, whose syncs take a second, it yielded after about 1.3 s. The longest join stayed at 1.4 s, since there the slow replica leads, and turned callers away already once it had handed over.
+That scenario misses `recover_s` before and after, at 3.9 to 4.1 s: the replica takes that long to serve again once its disk is quick. That was not traced.

@@ -21,3 +21,4 @@ The number is unchanged. Processor time is up by 29% and 21%. No change was time
 
 **Later.** Without agreed heads, `c348da2e` took 7.6% more than 0.6.0 in `smoke`, in one pair of runs side by side on a busy machine. That is spread over the logs' threads (8%), the appliers (13%) and the live threads (5%), and no function has a tenth of it.
 So agreed heads were probably the rest, since they add six messages to a round of ten. They were not timed by themselves. [The log's pipeline](../decisions/the-logs-pipeline.md) has what was done about it.
+With that, `2abec62b` took 2%, 8% and 6% more than 0.6.0, in three such pairs. `smoke` is too slow for a beat, so most of the rest remains.
