@@ -4,7 +4,9 @@
 
 The backup is older than the standby's naming, and the only home has been down since. The owner rescues the group. The operator restores the server behind a cut, the stale home answers, and the standing order reopens it. The named witness had given its word, but could not tell for which group.
 
-**Fix.** The public half of a lease's id now follows from the group's id. Before it stores a loss, a server asks its named witness whether it has a live lease of that name which the log lacks. A lease from before the group last came to this server does not count.
+**Fix.** The public half of a lease's id now follows from the group's id, and ends in the place of the appointment in the chain. Before it stores a loss, a server asks its named witness whether it has a live lease from beyond the end of the chain that it knows.
+
+A first try asked for any lease that the log lacked. A witness that had been down at a dismissal keeps that row, so each later restore was held in vain (K2148).
 
 | Not taken, by reasoning | Why |
 |---|---|

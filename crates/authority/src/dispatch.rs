@@ -262,9 +262,7 @@ impl Authority {
             PeerRequest::Waypoints { tenure, attempt, rows } => {
                 handoff::take_waypoints(&self.tenure(tenure), caller, attempt, rows).await?
             }
-            PeerRequest::OtherLease { name, seat, held } => {
-                self.other_lease(name, seat, held).await?
-            }
+            PeerRequest::OtherLease { group, records } => self.other_lease(group, records).await?,
             PeerRequest::Waits { tenure, attempt, waits } => {
                 handoff::take_waits(&self.tenure(tenure), caller, attempt, waits).await?
             }

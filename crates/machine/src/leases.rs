@@ -1,5 +1,6 @@
 //! Hands each [`LeaseStep`] to its row.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use guildhall_protocol::{GroupId, Hash, Hint, Record, Tag, Tagged, hash};
@@ -12,17 +13,20 @@ use crate::{HolderRow, LeaseStep, Phase, StandbyRow, TenureState, View};
 /// The rows that a server keeps as a witness. Past this, further groups find no witness in it.
 pub const WITNESSED_MAX: usize = 400_000;
 
-/// All of a group's appointments share it, so that a restored server can ask about those that it has forgotten.
-pub fn lease_name(group: GroupId) -> u64 {
+/// The names of the leases of those appointments that come after the first `records` of `group`'s chain.
+/// So a restored server can ask about those that it has forgotten.
+pub fn lease_names(group: GroupId, records: usize) -> RangeInclusive<u64> {
     let Hash(bytes) = hash(Tag::Server, &("lease", group));
-    u64::from_le_bytes(std::array::from_fn(|index| bytes[index]))
+    let first = u64::from_le_bytes(std::array::from_fn(|index| bytes[index])) << u16::BITS;
+    first | u64::from(u16::try_from(records).unwrap_or(u16::MAX))..=first | u64::from(u16::MAX)
 }
 
 impl TenureState {
     /// It follows from the key, so a server that has gone back names the appointment as it did before.
     fn lease_id(&self, appointment: Hash) -> LeaseId {
         let Hash(bytes) = hash(Tag::Server, &("lease", &self.key, appointment));
-        let name = lease_name(self.id.group);
+        let before = self.chain.records().iter().position(|it| it.digest() == appointment);
+        let name = *lease_names(self.id.group, before.unwrap_or(0)).start();
         LeaseId { name, secret: std::array::from_fn(|index| bytes[16 + index]) }
     }
 }

@@ -137,7 +137,7 @@ pub use homes::{HomeRow, Kept};
 pub use key_rows::{KEY_ROW_BYTES, KeyRow, KeyRows, KeyStep};
 pub use last_cut::{LastCut, Taken, Timing};
 pub use lease_rows::{HolderRow, LeaseStep, Leases, StandbyRow};
-pub use leases::{WITNESSED_MAX, lease_name};
+pub use leases::{WITNESSED_MAX, lease_names};
 pub use lineage::{Lineage, Seen};
 pub use mandates::{Awaited, Demands, Mandates};
 pub use manifest::{Folded, Manifest, Outline};

@@ -130,8 +130,8 @@ pub enum PeerRequest {
     LastHeads { tenure: TenureId },
     /// By an authority or a standby, to the other or to a witness: what has changed of all their leases.
     Leases(crate::lease_round::Round),
-    /// By a stopped server, to its named witness: can a standby rescue from this seat by another lease of this name than `held`?
-    OtherLease { name: u64, seat: u32, held: Option<guildhall_tenure::lease::LeaseId> },
+    /// By a stopped server, to its named witness: can a standby rescue by an appointment after these `records`?
+    OtherLease { group: GroupId, records: u32 },
     /// By the asker of a vouch that came without its leaves. It has the tree `held`, and the first `from` of `root`.
     Leaves { servers: Vec<PublicKey>, root: Hash, held: Hash, from: u32 },
     /// By a handoff's source, after each offer: the group's lease, if it has one.

@@ -9,7 +9,7 @@ use guildhall_replica::lease_round::{Role, Round, Subject};
 use guildhall_replica::peer::PeerFrame;
 use guildhall_replica::{Floor, Load, Shard, bad_request};
 use guildhall_tenure::lease::{
-    Answer, HolderInput, LeaseId, Question, ROUND_MAX, Reply, Seat, StandbyInput, named,
+    Answer, HolderInput, LeaseId, Question, ROUND_MAX, Reply, StandbyInput, named,
 };
 
 use super::log;
@@ -184,14 +184,16 @@ impl Authority {
     /// See [`guildhall_replica::peer::PeerRequest::OtherLease`].
     pub(crate) async fn other_lease(
         &self,
-        name: u64,
-        seat: Seat,
-        held: Option<LeaseId>,
+        group: guildhall_protocol::GroupId,
+        records: u32,
     ) -> guildhall_replica::Answer<PeerFrame> {
         let _ticket = self.replica.admission.admit(vec![Load::Errands])?;
         let view = log::current(&self.replica.shards[0]).await?;
-        let mut rows = view.leases.witnesses.range(named(name..=name));
-        let is_there = rows.any(|(id, row)| Some(*id) != held && row.threatens(seat));
+        let mut rows = view
+            .leases
+            .witnesses
+            .range(named(guildhall_machine::lease_names(group, records as usize)));
+        let is_there = rows.any(|(_, row)| row.threatens());
         Ok(if is_there { PeerFrame::Yes } else { PeerFrame::No })
     }
 

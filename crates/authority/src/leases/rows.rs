@@ -212,7 +212,7 @@ impl Authority {
     }
 }
 
-pub fn seat_of(chain: &Chain) -> Seat {
+fn seat_of(chain: &Chain) -> Seat {
     let own = chain.tenures().iter().rev().take_while(|it| it.server == chain.current().server);
     own.last().map_or(0, |it| it.number)
 }

@@ -8,7 +8,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use guildhall_flow::{RETRY_MAX, WAIT_LIMIT, backoff};
 use guildhall_host::Lane;
-use guildhall_machine::{Group, Known, lease_name};
+use guildhall_machine::{Group, Known};
 use guildhall_protocol::{Chain, Hint, PublicKey};
 use guildhall_replica::peer::{PeerFrame, PeerRequest};
 use parking_lot::Mutex;
@@ -16,7 +16,6 @@ use tokio::time::{sleep, timeout};
 
 use crate::Authority;
 use crate::comparing::Filed;
-use crate::leases::seat_of;
 use crate::peers::Peer;
 use crate::witnesses::{possible_rivals, witnesses_of};
 
@@ -92,11 +91,8 @@ impl<'a> Others<'a> {
     /// standby. `None` if it does not say.
     pub async fn has_forgotten_lease(&self, chain: &Chain) -> Option<bool> {
         let Some(witness) = self.authority.named_witness() else { return Some(false) };
-        let (group, other) = (chain.group(), self.other(&witness));
-        let held =
-            self.authority.replica.shard(group).view().leases.holders.get(&group).map(|it| it.id);
-        let request =
-            PeerRequest::OtherLease { name: lease_name(group), seat: seat_of(chain), held };
+        let (other, records) = (self.other(&witness), chain.records().len() as u32);
+        let request = PeerRequest::OtherLease { group: chain.group(), records };
         let ask = || other.link.ask(&request, Lane::Live, WAIT_LIMIT);
         Some(matches!(self.insist(&other, ask).await?, PeerFrame::Yes))
     }

@@ -119,13 +119,10 @@ impl<'a> Run<'a> {
                     self.compare(group).await
                 }
                 Step::Watch => {
-                    // An unbound standby that the chain names has answered by now.
-                    if self.unbound_standby(&known).is_none() {
-                        match self.others.has_forgotten_lease(&known.chain).await {
-                            None => break Some(Reopening::NoAnswer),
-                            Some(true) => break Some(Reopening::ForgottenStandby),
-                            Some(false) => {}
-                        }
+                    match self.others.has_forgotten_lease(&known.chain).await {
+                        None => break Some(Reopening::NoAnswer),
+                        Some(true) => break Some(Reopening::ForgottenStandby),
+                        Some(false) => {}
                     }
                     !self.has_twin.get_or_init(|| authority.has_twin()).await
                 }

@@ -23,7 +23,6 @@ fn a_reverted_source_that_its_successor_cannot_reach_confirms_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "K2148: the group stays held")]
 fn a_standby_that_was_dismissed_while_the_witness_was_down_bars_no_later_reopening() {
     let is_reopened = async |is_down| {
         let config = Config { witness: Some(config("witness", 1).hint()), ..config("first", 3) };

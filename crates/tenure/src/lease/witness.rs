@@ -87,11 +87,9 @@ impl Witness {
         }
     }
 
-    /// Whether its standby has rescued the group from `seat` or a later one, or yet may.
-    pub fn threatens(&self, seat: Seat) -> bool {
-        self.seat >= seat
-            && self.has_heard_authority
-            && (!self.is_dismissed || !self.words.is_empty())
+    /// Whether its standby has rescued the group, or yet may.
+    pub fn threatens(&self) -> bool {
+        self.has_heard_authority && (!self.is_dismissed || !self.words.is_empty())
     }
 
     /// Whether the row may go, now that the asker of `question` has stopped asking that. A word stays
