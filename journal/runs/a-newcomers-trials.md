@@ -22,7 +22,7 @@ A run lasted 130 s, and had some 6,000 receipts. It failed if a position was use
 | Commit | Runs | Outcome |
 |---|---|---|
 | `c348da2e` | 9 | No fork. Two gave no verdict on one group, since the script did not reopen it. |
-| `58a77dea`, `30b6a9b5` | 2, 4 | Passed |
+| `58a77dea`, `30b6a9b5`, `08dcab1c` | 2, 4, 1 | Passed |
 
 **The random runs found nothing. Every find came from asking what a restored server has forgotten.**
 
@@ -32,9 +32,9 @@ A run lasted 130 s, and had some 6,000 receipts. It failed if a position was use
 | K2143 | A witness that is no home lets a mass rescue stop a healthy successor. | Fixed |
 | K2145 | A standby that is cut off at a start never shows a short rollback. | Fixed |
 | K2147 | K2142 by the standing order, on the word of a home that was down | Fixed |
-| [K2148](../bugs/K2148-a-dismissed-lease-bars-a-reopening.md) | That fix raises a false alarm. | See its file |
+| K2148 | That fix raised a false alarm. | Fixed |
 
-Each fix was confirmed by the script that had found the bug. Disks that were put back in place, under the same inodes, were still known for copies.
+Each fix but K2148's was confirmed by the script that had found the bug. Disks that were put back in place, under the same inodes, were still known for copies.
 
 ## Features and faults together
 
@@ -55,8 +55,15 @@ Each fix was confirmed by the script that had found the bug. Disks that were put
 | `siege` called a refusal false | The old record was gone. A new habit signs a leave, joins again and sends it, which gave the same line six times. The model now knows that rule, from the joins in the record. |
 | `siege`, 1,024 false grants | The check took a trunk's indexes for positions, which shows only after a jump. |
 | `restored-apps`, an unread count | Both clients rightly counted what a later backup had brought back. The rule went by the marker's position. |
+| `stories`, `prying` and `orders` | Since `e3cb2782` the authority could not read the mock's `Pass`. Other stories that use one, and `siege`, then held in vain. A spy now fails on such an answer. |
+| `stories`, `staleHome`, once | Its set-up stopped a home before the restarted server had heard it. |
 
-With seed 41, `siege`, `losses`, `zones` and an upgrade from 0.6.0 passed at `5c77d61d`; `faults`, `apps` and `rescues` at `621b9680`; `faults`, `partitions` and `aftermaths` at `889dc763`.
+At `761d0cfb` all 28 stories passed, in 330 s, with seed 42. **`siege` failed there, and is not mended:**
+
+- The owner's purge of position 0 was refused, as `moderation.md` says. The model does not know that rule.
+- Two `SetHome` commits are in no record of a write. By reading, TypeScript's `join` makes one to end an unanswered leave (`endLateLeaves`), with the home that it has just read. One of the two landed just after another device's change of home, and undid it. That looks like a race in the library, and has no test yet.
+
+With seed 41, `losses`, `zones` and an upgrade from 0.6.0 passed at `5c77d61d`; `faults`, `apps` and `rescues` at `621b9680`; `faults`, `partitions` and `aftermaths` at `889dc763`.
 
 ## Changed tests, read again
 
