@@ -6,8 +6,6 @@ A standby is dismissed while the witness is down. The server is later backed up 
 
 **Cause, by reading.** The standby has stored the dismissal, so the authority drops its row and asks the witness nothing more. The witness's row is still live a minute later, and looks like one that the backup has forgotten.
 
-**A way, not tried.** Have the authority say which appointment its chain has last ended, and the witness count only the rows of later ones.
-
 **Test.** `a_standby_that_was_dismissed_while_the_witness_was_down_bars_no_later_reopening`, in `known/two_histories.rs`.
 
-**What was built.** The server asks only about appointments beyond the end of its chain: see [K2147](K2147-a-backup-knows-of-no-standby.md). The former expected failure passes.
+**Fix.** The server asks only about appointments beyond the end of its chain: see [K2147](K2147-a-backup-knows-of-no-standby.md).
