@@ -58,7 +58,8 @@ fn circles_that_another_device_enters_stop_nobody_and_push_no_receipt_out() {
         other.group.leave(circle).await.unwrap();
         member.group.snapshot().await.unwrap();
         scene.first.settle().await;
-        let (removed, mut sizes) = (scene.first.back_up(), Vec::new());
+        // A circle that is made just after an unclean start would keep a jump too.
+        let (removed, mut sizes) = (scene.first.as_stopped(&scene.first.back_up()), Vec::new());
         for _ in 0..7 {
             sleep(seconds(2)).await;
             make(&scene, &other, 1000, &[]).await;
