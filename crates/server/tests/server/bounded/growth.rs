@@ -1,6 +1,7 @@
 //! Nothing that users have a server store outgrows its memory, or takes the room of other groups.
 
 use guildhall_client::{Group, GroupState, Options, View};
+use guildhall_protocol::limits::DEADLINE_S_MAX;
 use guildhall_protocol::{
     Addressed, Chain, Charter, Content, Frame, Genesis, GroupId, Policy, Problem, PublicKey, Quota,
     RECORD_VERSION, Record, Request, StreamId, Verdict,
@@ -76,6 +77,8 @@ fn a_group_cannot_grow_past_its_servers_memory_or_take_that_of_others() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
         shrink(&scene.first, 16 * MIB).await;
+        // Until then a new circle begins with a jump, and is larger.
+        sleep(seconds(DEADLINE_S_MAX.into())).await;
         let (other, member) = (other_group(&scene).await, scene.member().await);
         let mut pests = Vec::new();
         for _ in 0..4 {
@@ -109,6 +112,24 @@ fn a_group_cannot_grow_past_its_servers_memory_or_take_that_of_others() {
         }
         sleep(seconds(360)).await;
         member.group.create_circle("the room is back", Policy::Full).await.unwrap();
+    });
+}
+
+/// Such circles take less once they are loaded from a checkpoint, so a restart makes some room.
+#[test]
+fn circles_that_begin_with_a_jump_stop_at_the_same_limit() {
+    lift_quotas();
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (wire, pest) = (scene.wire(None), scene.member().await);
+        for _ in 0..2 {
+            shrink(&scene.first, 16 * MIB).await;
+            while are_taken(&scene, circles(&wire, &pest, 25)).await {}
+            // Past 3/8 of the memory but for an edge, and short of 7/16, where messages stop.
+            let held = scene.first.status(0).group_memory_bytes;
+            assert!((6 * MIB - MIB / 4..7 * MIB).contains(&held), "{held} bytes");
+            scene.say("the group still talks").await;
+        }
     });
 }
 
