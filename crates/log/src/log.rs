@@ -328,6 +328,12 @@ impl<M: Machine> Log<M> {
         self.0.replica.leads.subscribe()
     }
 
+    /// As [`Self::leads`], and also for a few seconds while its followers are late and it knows of no
+    /// later election. It is for long work, which would never end if each late answer began it anew.
+    pub fn may_still_lead(&self) -> watch::Receiver<bool> {
+        self.0.replica.may_still_lead.subscribe()
+    }
+
     /// Whether this replica leads a follower that is fetching its state.
     pub fn awaits_refill(&self) -> bool {
         refill::awaits_refill(&self.0.replica)

@@ -74,24 +74,27 @@ pub use witnesses::inquire;
 /// of its releases.
 pub async fn supervise(authority: Arc<Authority>, shard: Shard) {
     let (mut leads, mut phases) = (shard.log.leads(), shard.state.phases.subscribe());
+    let mut may_still_lead = shard.log.may_still_lead();
     let (mut tasks, mut feeds) = (BTreeMap::new(), None);
     let (mut losses, mut watches) = (BTreeMap::new(), BTreeMap::new());
     loop {
         let mut running = std::mem::take(&mut tasks);
         let leading = *leads.borrow_and_update();
+        let may_go_on = *may_still_lead.borrow_and_update();
         let start = || {
             let feed = Task::spawn(feeders::feed_standbys(authority.clone(), shard.clone()));
             (feed, Task::spawn(unfed::watch_feeds(authority.clone(), shard.clone())))
         };
         feeds = leading.then(|| feeds.unwrap_or_else(start));
         let tenures = shard.state.unsettled();
-        for tenure in tenures.iter().filter(|_| leading) {
+        for tenure in &tenures {
             let local = || authority.tenure(tenure.id);
             let is_stopped = matches!(tenure.phase, Phase::Halted(_));
             let key = (tenure.id, tenure.arrival, tenure.attempt, is_stopped);
             let task = match (running.remove(&key), tenure.outgoing(), tenure.incoming()) {
                 (_, None, None) if !is_stopped => continue,
-                (Some(task), ..) => task,
+                (Some(task), outgoing, _) if leading || may_go_on && outgoing.is_some() => task,
+                _ if !leading => continue,
                 (_, None, None) => {
                     let erase = superseded::await_successor(local(), tenure.attempt);
                     Task::spawn(superseded::with_news(local(), erase))
@@ -124,6 +127,7 @@ pub async fn supervise(authority: Arc<Authority>, shard: Shard) {
             biased;
             Ok(()) = phases.changed() => {}
             Ok(()) = leads.changed() => {}
+            Ok(()) = may_still_lead.changed(), if !leading && !tasks.is_empty() => {}
             else => return,
         }
     }

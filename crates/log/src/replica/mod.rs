@@ -63,6 +63,7 @@ pub struct Replica {
     /// Whether a peer's call to this replica's address has come here, since it last left Raft.
     pub is_called: watch::Sender<bool>,
     pub leads: watch::Sender<bool>,
+    pub may_still_lead: watch::Sender<bool>,
     /// How many entries are known to be committed.
     pub committed: watch::Sender<u64>,
     /// How many are applied and published.
@@ -182,6 +183,7 @@ impl Replica {
             state: Mutex::new(state),
             has_started: watch::Sender::new(false),
             leads: watch::Sender::new(false),
+            may_still_lead: watch::Sender::new(false),
             committed: watch::Sender::new(count_through(mark.position)),
             applied: watch::Sender::new(count_through(mark.position)),
             lacking: watch::Sender::new(None),
@@ -298,11 +300,16 @@ impl Replica {
         };
         let leads = service.route().is_some_and(|route| route.leader == self.config.replica)
             && state.overdue_at().is_some_and(|at| now < at);
+        let may_lead = !state.stopped
+            && state.is_caught_up()
+            && route.is_some_and(|route| route.leader == self.config.replica)
+            && state.overdue_at().is_some_and(|at| now < at + timing::ROUND_TRIP_MAX);
         if self.service() == Service::Refusing && service != Service::Refusing {
             *self.returned_at.lock() = Some(now);
         }
         self.service.send_if_modified(|old| std::mem::replace(old, service) != service);
         self.leads.send_if_modified(|old| std::mem::replace(old, leads) != leads);
+        self.may_still_lead.send_if_modified(|old| std::mem::replace(old, may_lead) != may_lead);
         result
     }
 

@@ -4,6 +4,7 @@ use futures::{StreamExt, stream};
 use guildhall_client::Error;
 use guildhall_host::Task;
 use guildhall_protocol::{HandoffOutcome, Policy};
+use guildhall_testhost::{Node, Uplink};
 
 use crate::harness::*;
 use crate::stage::*;
@@ -60,6 +61,30 @@ fn a_handoff_outlasts_a_burst_that_makes_one_pass_grow() {
         sleep(seconds(45)).await;
         write_mb(&scene, scene.stream, 10).await;
         assert_eq!(order.await.unwrap().map(|tenure| tenure.number), Ok(1));
+    });
+}
+
+/// K2190: the leader stays in office, but is never answered in time for as long as a copy takes.
+#[test]
+fn a_handoff_ends_although_the_sources_followers_are_late_again_and_again() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let target = scene.site("second").await;
+        scene
+            .world
+            .set_uplink(&target.config.replicas, Uplink { delay: ms(150), ..<_>::default() });
+        let handed = order(&scene, &target);
+        within(seconds(10), "the offer", || target.is_in_phase("receiving")).await;
+        let leader = scene.first.leader();
+        let followers = [1, 2].map(|step| scene.first.node((leader + step) % 3));
+        for _ in 0..20 {
+            followers.iter().for_each(Node::pause);
+            sleep(ms(400)).await;
+            followers.iter().for_each(Node::resume);
+            sleep(ms(800)).await;
+        }
+        assert!(handed.is_finished(), "each late answer began the handoff anew");
+        assert_eq!(handed.await.unwrap().map(|tenure| tenure.number), Ok(1));
     });
 }
 
