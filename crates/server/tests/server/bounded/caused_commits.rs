@@ -85,7 +85,11 @@ fn renewals_and_new_keys_take_no_room_that_stays() {
         scene.first.start_all().await;
         let reader = under_key(&scene, &user, 30);
         let circle = reader.snapshot().await.unwrap().streams()[1].id();
-        assert_eq!(history(&reader, circle).await.len(), 61);
+        // It was made just after an unclean start, so its first renewal may have made it jump.
+        let commits = history(&reader, circle).await;
+        let contents = commits.iter().filter_map(|it| Some(&it.entry()?.content));
+        let jumps = contents.filter(|it| matches!(it, Content::Jump { .. })).count();
+        assert_eq!(commits.len(), 61 + jumps.min(1));
     });
 }
 
