@@ -46,3 +46,7 @@ Gates failed. Those of `saved`, `atomic` and `no_gaps` all came after the provid
 | At other homes, the slowest 1%: 1 to 2 s | Lost packets, in the handshake above all |
 
 No machine was short of disk. The authority's were half idle, with 14,000 connections each. The machines that ran 50 small replicas were full.
+
+## The whole, at `889dc763`
+
+The questions are the two above. The quarter cannot show the authority's links and cores at the whole rate, or ten million members in compact rosters. The small servers get seven more machines, since theirs were full.
