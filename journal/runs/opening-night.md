@@ -50,3 +50,7 @@ No machine was short of disk. The authority's were half idle, with 14,000 connec
 ## The whole, at `889dc763`
 
 The questions are the two above. The quarter cannot show the authority's links and cores at the whole rate, or ten million members in compact rosters. The small servers get seven more machines, since theirs were full.
+
+## A quarter again
+
+The whole collapsed before its switch, so it shows nothing of the mends for the switch, the dark provider and the lab's jumps. Do the gates hold at a quarter now, and what is the number? The machines are as before.
