@@ -1,6 +1,6 @@
 # Where the time went in a quarter of opening night, at `c348da2e`
 
-From `scripts/where-time-goes`. [The account of the run](opening-night.md) has the method. In this run "Wait for the answer" ends at the home's first word, so the wait for the authority is under "Receive and verify".
+From `scripts/where-time-goes`. [The account of the run](opening-night.md) has the method.
 
 ### Joins, ms
 
@@ -13,7 +13,7 @@ From `scripts/where-time-goes`. [The account of the run](opening-night.md) has t
 | 80 to 120 s | 5,071 | 0 | 1,411 | 6,201 | 32,448 | 48,198 | 128 | 340 |
 | 120 to 140 s | 2,609 | 0 | 453 | 2,354 | 7,477 | 10,795 | 128 | 340 |
 
-| Of those that ended | Late start | Dial | Handshake | Wait for the answer | Receive and verify | Catch up |
+| Of those that ended | Late start | Dial | Handshake | To the first word | Authority, transfer and checks | Catch up |
 | --- | --- | --- | --- | --- | --- | --- |
 | Around 34.0 s, the switch, typical | 1 | 44 | 49 | 50 | 292 | 0 |
 | Around 34.0 s, the switch, slowest 1% | 0 | 79 | 888 | 387 | 3,862 | 0 |
@@ -46,7 +46,7 @@ From `scripts/where-time-goes`. [The account of the run](opening-night.md) has t
 | 29 to 42 s | 32,721 | 0 | 435 | 2,805 | 14,028 | 19,291 | 205 | 340 |
 | 42 to 80 s | 57,674 | 0 | 340 | 1,134 | 3,911 | 9,234 | 128 | 340 |
 
-| Of those that ended | Late start | Dial | Handshake | Wait for the answer | Receive and verify | Catch up |
+| Of those that ended | Late start | Dial | Handshake | To the first word | Authority, transfer and checks | Catch up |
 | --- | --- | --- | --- | --- | --- | --- |
 | Around 33.9 s, the switch, typical | 1 | 55 | 68 | 64 | 340 | 1 |
 | Around 33.9 s, the switch, slowest 1% | 1 | 75 | 622 | 3,677 | 1,892 | 966 |

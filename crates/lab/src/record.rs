@@ -72,7 +72,7 @@ pub struct Steps {
     pub connected: Micros,
     /// A server's first bytes came, which are those of its handshake.
     pub greeted: Micros,
-    /// The last answer to a request for a tail began.
+    /// The last answer to a request for a tail began. A home begins before it has heard the authority.
     pub answered: Micros,
     /// The client held a verified session. A return still has to catch up.
     pub opened: Micros,

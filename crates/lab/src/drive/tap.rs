@@ -21,9 +21,6 @@ use super::scan::Scanner;
 use super::settling::Settled;
 use crate::plan::{Micros, StreamNumber};
 
-/// What a home says while it waits for the authority is shorter.
-const ANSWER_BYTES_MIN: usize = 256;
-
 /// What has passed a [`Tap`].
 #[derive(Default)]
 pub struct Seen {
@@ -142,13 +139,9 @@ impl Net for Tap {
         let is_mock = self.world.mocks.get().is_some_and(|mocks| mocks.has_key(&call.server));
         let marks = Some(self.world.marks.clone()).filter(|_| !is_mock);
         let (seen, mut scanner, mut is_first) = (self.seen.clone(), Scanner::default(), true);
-        let mut is_awaited = true;
         let watch = move |chunk: &Bytes| {
             // The call for a tail lasts as long as this does.
-            if let Some(TailCall(world, _)) = &tail
-                && chunk.len() >= ANSWER_BYTES_MIN
-                && std::mem::take(&mut is_awaited)
-            {
+            if let Some(TailCall(world, _)) = tail.as_ref().filter(|_| is_first) {
                 *seen.answered.lock() = Some(world.clock.now());
             }
             if std::mem::take(&mut is_first)
