@@ -116,7 +116,11 @@ pub fn judge(evidence: Evidence) -> Verdict {
         Some(history) => history,
     };
 
-    let is_refilling = !those(|it| it.stage == Stage::Behind && !it.is_original()).is_empty()
+    // Only a leader records a loss, and there is none while too many voters wait at their gates.
+    let can_elect = |it: &Placed| it.membership.is_quorum(|it| of(&it).stage != Stage::Asking);
+    let is_refilling = those(|it| it.stage == Stage::Behind && !it.is_original())
+        .iter()
+        .any(|it| !of(it).is_recording_loss || memberships.last().is_some_and(can_elect))
         && !those(|it| it.stage == Stage::Open && it.is_original()).is_empty();
     let is_uncovered = |other: &usize| !electorate.iter().any(|one| of(one).covers(&of(other)));
     let uncovered = Vec::from_iter(doubted.iter().copied().filter(is_uncovered));

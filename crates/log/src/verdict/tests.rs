@@ -67,6 +67,8 @@ fn no_word_changes_what_the_disks_decide() {
         ("OEF", Serve),
         ("CEE", Hold(vec![1, 2])),
         ("EOL", Hold(vec![0, 2])),
+        ("ERL", Refuse(Refilling)),
+        ("ELER", Hold(vec![0, 1, 2])),
     ] {
         assert_eq!(verdict(disks, &[]), expected, "{disks}");
         assert_eq!(verdict(disks, &ALL), expected, "{disks}");
