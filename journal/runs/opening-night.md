@@ -54,3 +54,5 @@ The questions are the two above. The quarter cannot show the authority's links a
 ## A quarter again
 
 The whole collapsed before its switch, so it shows nothing of the mends for the switch, the dark provider and the lab's jumps. Do the gates hold at a quarter now, and what is the number? The machines are as before.
+
+The number came out worse, and its slowest joins were on the full machines. Is it theirs, or the product's? The same build and seed with 38 machines for the small servers, in place of 21, will say.
