@@ -1,6 +1,6 @@
 # A lab for opening night
 
-`opening-night.toml` has 30 million users, 11 million memberships, 300,000 groups, 3,000 replicas and a million tails. **It has not been played.** This entry says what would have broken, and what the run needs.
+`opening-night.toml` has 30 million users, 11 million memberships, 300,000 groups, 3,000 replicas and a million tails. This entry says what would have broken, and what the run needs. [The runs](../runs/opening-night.md) came later.
 The figures are from eight cores of a busy machine, one run each, with the servers of `d4c57eb7`.
 
 ## What would have broken
@@ -36,7 +36,7 @@ list be written before its machines exist, but would put a resolver on every dia
 | Judging a group of 2 million, with little traffic | 46 s, 69 core-seconds and 2.9 GB |
 
 If those two grow in proportion, `merge` of the whole takes some ten minutes and under 40 GB.
-One process did not read 20,000 groups back within 85 s, nor 60,000 within 450 s, on a machine that was overloaded fourfold. The profiles showed no cause.
+One process did not read 20,000 groups back within 85 s, nor 60,000 within 450 s, on a machine that was overloaded fourfold. [The cause](many-groups.md#the-labs-slow-final-reading) was that machine.
 
 ## A rehearsal
 

@@ -108,13 +108,13 @@ From `scripts/where-time-goes`. [The account of the run](opening-night.md) has t
 
 | From this step to the next, s | Machines | Half | 90% | Last | Which |
 | --- | --- | --- | --- | --- | --- |
-| building | 56 | 2 | 15 | 39 | node2 |
-| built | 56 | 71 | 73 | 74 | node46 |
-| starting the named servers and their witnesses | 13 | 72 | 72 | 72 | node10 |
-| copying to the standbys | 1 | 33 | 33 | 33 | node0 |
-| the standbys are whole | 1 | 0 | 0 | 0 | node0 |
-| starting servers | 56 | 7 | 7 | 8 | node40 |
-| bringing members online | 56 | 18 | 19 | 20 | node37 |
-| time zero is | 56 | 0 | 0 | 0 | node9 |
-| running in | 56 | 195 | 197 | 198 | node41 |
+| building | 56 | 2 | 15 | 39 | machine 2 |
+| built | 56 | 71 | 73 | 74 | machine 46 |
+| starting the named servers and their witnesses | 13 | 72 | 72 | 72 | machine 10 |
+| copying to the standbys | 1 | 33 | 33 | 33 | machine 0 |
+| the standbys are whole | 1 | 0 | 0 | 0 | machine 0 |
+| starting servers | 56 | 7 | 7 | 8 | machine 40 |
+| bringing members online | 56 | 18 | 19 | 20 | machine 37 |
+| time zero is | 56 | 0 | 0 | 0 | machine 9 |
+| running in | 56 | 195 | 197 | 198 | machine 41 |
 

@@ -1,5 +1,18 @@
 # Opening night
 
+**The whole collapses, and has no number.** A quarter of it has a p99 of 1,159 ms around the switch, which is 3.4 times the limit, and misses deadlines through the outage. Each row is one run.
+
+| Size | Build | Machines | Join p50; p99 around the switch, ms | Gates |
+|---|---|---|---|---|
+| The limit | | | 205; 340 | |
+| Whole | `c348da2e` | 183 | | Void before time zero |
+| Whole | `889dc763` | 190 | No switch. Nine in ten of the rush never ended. | Void. Deadlines failed. |
+| A quarter | `c348da2e` | 56 | 434; 4,053 | Deadlines failed, and three more by the lab's fault |
+| A quarter | `2431443f` | 56 | 458; 10,351 | Deadlines failed. Ten held. |
+| A quarter | `2431443f` | 73 | 395; 1,159 | Deadlines failed. Ten held. |
+
+The p99 is the report's. The p50 is from the tables, whose window is a little narrower.
+
 ## The question
 
 `opening-night.toml` has a million tails, 3,000 replicas and links of up to 220 ms. One machine of 32 cores plays a hundredth of its traffic, and is full at that. So it cannot say:
@@ -13,8 +26,8 @@ The first try was void before time zero, so a quarter of it is played next, on 5
 
 ## Method
 
-Virtual machines of eight cores and 32 GB, which differ in speed by up to a factor of two, and whose hosts took up to 59% of their time. Traffic went through tunnels in user space, which carry about 100 MB/s and use the machines' own cores.
-Packets were of 1,500 bytes, with only CUBIC, and links had the scenario's delay and loss. Within a site there was under 2 ms, where the scenario has 2 and 4. The users of `europe` and `provider` shared one zone. The builds had no link-time optimization.
+Virtual machines of eight cores and 32 GB, which differ in speed by up to a factor of two, and whose hosts took up to 70% of their time. Traffic went through tunnels in user space, which carry about 100 MB/s and use the machines' own cores.
+Packets were of 1,500 bytes, with only CUBIC, and links had the scenario's delay and loss. Users had their delay and loss to other sites only from about time zero until after the drain, since the lab's own reading is too slow otherwise. Within a site there was under 2 ms, where the scenario has 2 and 4. The users of `europe` and `provider` shared one zone. The builds had no link-time optimization.
 
 **The limit of a join** is counted as its round trips alone: three of 40 ms to the home, for TCP, TLS and the request, and one from there to the authority. That is 120 to 340 ms. It leaves out slow start, lost packets and all processor time.
 
@@ -51,8 +64,58 @@ No machine was short of disk. The authority's were half idle, with 14,000 connec
 
 The questions are the two above. The quarter cannot show the authority's links and cores at the whole rate, or ten million members in compact rosters. The small servers get seven more machines, since theirs were full.
 
+190 machines, seed 3103, about 340 core-hours. It collapsed 20 s in, before the handoff was due, and was given up before the final reading. So **it does not show that nothing was lost.** What clients saw broke no gate but the two of deadlines.
+[The report](opening-night-889dc763.txt) and [the tables](opening-night-889dc763.md) have all figures. The users' far links got their delay at 13 s.
+
+| Seconds | Offered each second | Joins that ended | Their p50; p90, ms (limit 205; 270) | The authority's five machines, median: computing; network; stolen; idle, % |
+|---|---|---|---|---|
+| 0 to 10 | 10,000 commits and 500 joins, most in small groups | | | 21; 10; 30; 37 |
+| 10 to 15 | And 2,000 joins | 96% | 641; 2,194 | 29; 12; 30; 25 |
+| 15 to 20 | And 10,000 returns | 43% | Never | 34; 13; 33; 20 |
+| 20 to 25 | | 1% | Never | 34; 14; 36; 19 |
+| 25 to 80 | | 4 of 94,712 | Never | 24; 21; 34; 23 |
+
+A replica has six of its machine's eight cores, so that much idleness means full. Disks kept them waiting under 5% of the time, and links carried at most 31 of 100 MB/s.
+
+**Who was last: everyone, waiting for the authority.** Of a typical join's 620 ms at 10 to 15 s, 175 went to the dial, the handshake and the home's first word, and 442 to the rest.
+
+| When | What was measured |
+|---|---|
+| Before the rush | A replica's live threads used 1.3 to 1.4 cores, for 2,400 commits a second and a thousand homes |
+| 15 to 23 s | They used 2 cores, and waited for a core longer than they ran. The hosts took a third of those machines, so a replica had about three cores in all. Commits slowed from 5,600 a second to 2,200. |
+| 24 to 33 s | Two logs changed leader. Users went direct: each replica had 8,000 to 14,000 connections, and sent 3 to 5% of its segments again. The two replicas that were looked at stopped serving, and lost their trunks. |
+| 29 to 33 s | The same befell the largest home's replicas. They are in older links, so users call them too. |
+| Until the end | A join dialled 67 times on average. The logs' threads were nearly idle, the live threads used 1 to 1.5 cores, and few commits were made. Nothing had recovered 50 s after the last user gave up. Some 300,000 tails were still being asked for. |
+
+What went well: a replica of the ten million held 2.3 GB where it had held 5.4, and the largest home's fronts started by themselves, in about 90 s. The standby's copy took 376 s.
+
+### What stands in the way
+
+1. **The authority's processor time.** Three quiet cores serve [2,500 joins a second](../decisions/the-logs-pipeline.md) across three replicas. The target adds 10,000 returns and 2,000 commits, and these machines gave each replica about three cores. The profile is flat. Quiet machines might carry it, but that is not measured.
+2. **Overload does not end (K2184), which is the worse fault.** A replica that does not serve signs no word that it is full, so nobody stays at home. Clients have a budget only for calls that were turned away, and not for those that time out or are reset. Both are by reading and from the count of dials. Why the logs stayed unavailable with idle threads is not traced. The likely causes are that their calls share the live threads and the listener with the crowd, and the tunnels' loss.
+   To try first: one budget for all of a client's direct dials, with a long back-off; and a replica that does not serve refuses users before the handshake. `extra/dead-home.toml`, with the authority held to one core, may show it on one machine.
+3. **Small servers.** Fifty replicas take 3 to 4 cores and 10,000 to 24,000 connections under a light load, since each talks to hundreds of others.
+4. **The lab.** A run costs 340 core-hours, of which the 190 s of play are a quarter. Building the large group takes 5 to 8 minutes.
+
 ## A quarter again
 
 The whole collapsed before its switch, so it shows nothing of the mends for the switch, the dark provider and the lab's jumps. Do the gates hold at a quarter now, and what is the number? The machines are as before.
 
-The number came out worse, and its slowest joins were on the full machines. Is it theirs, or the product's? The same build and seed with 38 machines for the small servers, in place of 21, will say.
+Seed 3104, 55 core-hours. [The report](opening-night-quarter-56-2431443f.txt) and [the tables](opening-night-quarter-56-2431443f.md) have all figures. The lab's jumps are right now, and the returns' stall at 15 s is gone: their p99 until 29 s fell from 19.6 s to 1.9.
+The number, 10,351 ms, came out worse, and its slowest joins were at homes on full machines. Is it theirs, or the product's? The same build and seed with 38 machines for the small servers, in place of 21, will say.
+
+## A quarter, with room
+
+73 machines, 77 core-hours. **It was mostly the machines: the number is 1,159 ms.** The earlier build was not played on this layout, so these runs do not say whether the code got better or worse at the switch. Homes took 11% more processor time than with it, on the 56.
+[The report](opening-night-quarter-73-2431443f.txt) and [the tables](opening-night-quarter-73-2431443f.md) have all figures.
+
+| Around the switch, ms | Dial | Handshake | To the home's first word | Authority, transfer and checks | All |
+|---|---|---|---|---|---|
+| The limit, for a typical join | 40 | 40 | 40 | 85 | 205 |
+| Typical | 52 | 50 | 57 | 234 | 395 |
+| The slowest 1% | 54 | 55 | 52 | 1,210 | 1,373 |
+
+The typical join is within twice its limit. It spends its excess in the last step, where 35 kB need two more round trips of slow start. The authority's machines computed for 19% of the time, and were idle for 61%.
+Nine in ten of the slowest were in `asia`, and none dialled twice. A lost packet on a trunk of 220 ms is the likely cause, and some of those homes' machines lost half their time to their hosts.
+
+Through the outage, joins at healthy homes took 400 ms more (K2181). **783 resumes and returns missed their 30 s** (K2186). Most of the examples began 20 s after the provider had come back. Its largest home's joins had a median of 3 to 7 s, and a p99 of up to 27. Three of the authority's replicas held 14,000 connections each, at a quarter of the size.
