@@ -83,7 +83,7 @@ A replica has six of its machine's eight cores, so that much idleness means full
 |---|---|
 | Before the rush | A replica's live threads used 1.3 to 1.4 cores, for 2,400 commits a second and a thousand homes |
 | 15 to 23 s | They used 2 cores, and waited for a core longer than they ran. The hosts took a third of those machines, so a replica had about three cores in all. Commits slowed from 5,600 a second to 2,200. |
-| 24 to 33 s | Two logs changed leader. Users went direct: each replica had 8,000 to 14,000 connections, and sent 3 to 5% of its segments again. The two replicas that were looked at stopped serving, and lost their trunks. |
+| 24 to 33 s | Two logs changed leader. Users went direct: each replica had 8,000 to 14,000 connections, and sent 3 to 5% of its segments again. All five stopped serving, and no later sample found one that did. |
 | 29 to 33 s | The same befell the largest home's replicas. They are in older links, so users call them too. |
 | Until the end | A join dialled 67 times on average. The logs' threads were nearly idle, the live threads used 1 to 1.5 cores, and few commits were made. Nothing had recovered 50 s after the last user gave up. Some 300,000 tails were still being asked for. |
 
