@@ -28,7 +28,8 @@ async function save(page: Page): Promise<string> {
 async function restore(page: Page, phrase: string, group: string, site = cluster.web, warning = ""): Promise<void> {
   await page.goto(new URL(site).origin);
   await press(page, "Been here before? Restore from your phrase");
-  await enterPhrase(page, phrase.toUpperCase(), "Restore");
+  // A browser that knew the group shows its link already, and the reload would cancel a click on that.
+  await Promise.all([page.waitForEvent("load"), enterPhrase(page, phrase.toUpperCase(), "Restore")]);
   if (warning) await sees(page, "#key-news", warning);
   await page.getByRole("link", { name: `Return to ${group}` }).click();
   await sees(page, "#check-tail.passed");
