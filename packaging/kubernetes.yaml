@@ -106,7 +106,7 @@ spec:
                 matchLabels: { app: guildhall, role: replica }
       containers:
         - name: guildhall
-          image: registry.example.org/guildhall:0.6.0
+          image: registry.example.org/guildhall:0.7.0
           args: [serve, --replica, $(INDEX)]
           env:
             - name: INDEX
@@ -205,7 +205,7 @@ spec:
             matchLabels: { app: guildhall, role: front }
       containers:
         - name: guildhall
-          image: registry.example.org/guildhall:0.6.0
+          image: registry.example.org/guildhall:0.7.0
           args: [serve, --front, $(INDEX)]
           env:
             - name: INDEX
