@@ -1,18 +1,17 @@
-//! What format 3 adds to an entry, and the encoding of an entry in each format.
+//! What format 3 adds to an entry.
 
-use serde::de::{Error, SeqAccess, Visitor};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 use crate::ending::extended;
 use crate::extensions::Present;
-use crate::{Cover, Entry, Extensions, FORMAT_3, Signer, Time};
+use crate::{Cover, Extensions, Signer, Time};
 
 /// Signed with the content, and encoded after it. Earlier formats have none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Annex {
     /// What the entry is signed for: the author's [turn](crate::State::turn) if the content
-    /// [takes one](crate::Content::takes_turn), and else perhaps an [epoch](Entry::epoch) or a [tenure](Entry::first_tenure).
+    /// [takes one](crate::Content::takes_turn), and else perhaps an [epoch](crate::Entry::epoch) or a [tenure](crate::Entry::first_tenure).
     pub turn: Option<u32>,
     /// One for each of the content's names and topics, absent where that is empty.
     pub covers: Vec<Option<Cover>>,
@@ -62,51 +61,3 @@ impl Annex {
 }
 
 extended!(Annex);
-
-impl Serialize for Entry {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { version, author, salt, deadline, content, annex, signature } = self;
-        if serializer.is_human_readable() {
-            Self::serialize(self, serializer)
-        } else if *version < FORMAT_3 {
-            (version, author, salt, deadline, content, signature).serialize(serializer)
-        } else {
-            (version, author, salt, deadline, content, annex, signature).serialize(serializer)
-        }
-    }
-}
-
-impl<'de> Deserialize<'de> for Entry {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        match deserializer.is_human_readable() {
-            true => Self::deserialize(deserializer),
-            false => deserializer.deserialize_tuple(7, Fields),
-        }
-    }
-}
-
-struct Fields;
-
-impl<'de> Visitor<'de> for Fields {
-    type Value = Entry;
-
-    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        formatter.write_str("an entry")
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Entry, A::Error> {
-        fn next<'de, A: SeqAccess<'de>, T: Deserialize<'de>>(from: &mut A) -> Result<T, A::Error> {
-            from.next_element()?.ok_or_else(|| Error::custom("an entry is cut short"))
-        }
-        let version = next(&mut fields)?;
-        Ok(Entry {
-            version,
-            author: next(&mut fields)?,
-            salt: next(&mut fields)?,
-            deadline: next(&mut fields)?,
-            content: next(&mut fields)?,
-            annex: if version < FORMAT_3 { Annex::default() } else { next(&mut fields)? },
-            signature: next(&mut fields)?,
-        })
-    }
-}

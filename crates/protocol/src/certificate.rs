@@ -3,10 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Ask, Claim, Hash, Lookup, PublicKey, RecoveryId, Registration, SecretKey, Signature, Signed,
-    Tag, Tagged, hash,
-};
+use crate::{Claim, Hash, PublicKey, RecoveryId, SecretKey, Signature, Signed, Tag, Tagged, hash};
 
 /// A recovery key's word that `key` signs for a user, whose first key travels beside it. It has no
 /// deadline, and is good in every group.
@@ -147,14 +144,14 @@ pub trait ByUser: Tagged {
 
 macro_rules! by_user {
     ($($type:ty),*) => {$(
-        impl ByUser for $type {
-            fn signer(&self) -> (PublicKey, Option<&Certificate>) {
+        impl crate::ByUser for $type {
+            fn signer(&self) -> (crate::PublicKey, Option<&crate::Certificate>) {
                 (self.user, self.certificate.as_deref())
             }
         }
     )*};
 }
-by_user!(Ask, Lookup, Registration);
+pub(crate) use by_user;
 
 impl<T: ByUser> Signed<T> {
     /// The signatures that make it its user's. The first is over the request itself.

@@ -1,186 +1,26 @@
 //! The authority chain: which server, with which key, governs a group in each tenure.
+//!
+//! A record may carry rival branches, which are verified as chains. So the rules for rivals are
+//! part of this module.
+
+mod branches;
+mod disputes;
+mod losses;
+mod overruling;
+mod settlement;
+mod standbys;
 
 use serde::{Deserialize, Serialize};
 
-use crate::codec::tagged;
-use crate::ending::{Growing, extended};
-use crate::limits::{ADDRESS_BYTES_MAX, CHAIN_RECORDS_MAX, LABEL_BYTES_MAX};
+pub use self::branches::Contest;
+pub use self::losses::LOSS_LEAD_MAX;
+use crate::index::INDEX_BITS;
+use crate::limits::CHAIN_RECORDS_MAX;
 use crate::{
-    Amendment, Claim, Extension, Extensions, GroupId, Hash, Hint, Loss, Provisions, PublicKey,
-    STANDING_CHARTER_VERSION, Salt, SecretKey, Signature, Signed, Tag, Tagged, Time, hash,
+    Card, ChainPart, Charter, Claim, Genesis, GroupId, Handoff, Hash, Order, OwnerChange, Position,
+    Provisions, PublicKey, RECORD_VERSION, Record, STANDING_CHARTER_VERSION, Signed, Succession,
+    Tag, Tagged, Time, hash,
 };
-
-/// The format of chain records. It is not the streams': a new kind of record is a new variant.
-pub const RECORD_VERSION: u8 = 1;
-
-/// An owner's request that `server` found a group. Its version is [`RECORD_VERSION`] or
-/// [`STANDING_CHARTER_VERSION`].
-#[allow(missing_docs)]
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Charter {
-    pub version: u8,
-    pub owner: PublicKey,
-    pub server: PublicKey,
-    pub salt: Salt,
-}
-
-/// The first record. The group's id is its hash.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Genesis {
-    /// Signed by the owner.
-    pub charter: Signed<Charter>,
-    /// The key of tenure 0.
-    pub key: PublicKey,
-    /// The server's signature over the charter and the key.
-    pub signature: Signature,
-}
-
-impl Genesis {
-    /// The server's answer to `charter`.
-    pub fn sign(charter: Signed<Charter>, key: PublicKey, server: &SecretKey) -> Self {
-        Self { signature: server.sign_digest(&hash(Tag::Founding, &(&charter, key))), charter, key }
-    }
-}
-
-/// An owner's order that `server` govern `tenure`. It follows the record `previous`.
-#[allow(missing_docs)]
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Order {
-    pub version: u8,
-    pub group: GroupId,
-    pub previous: Hash,
-    pub tenure: u32,
-    pub server: PublicKey,
-}
-
-/// The incoming server's acceptance of an order, with the key that it made for the tenure.
-#[allow(missing_docs)]
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Succession {
-    pub order: Signed<Order>,
-    pub key: PublicKey,
-}
-
-/// The record that begins a new tenure.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Handoff {
-    /// Signed by the incoming server.
-    pub succession: Signed<Succession>,
-    /// The outgoing tenure's signature, which is the release.
-    pub release: Signature,
-}
-
-impl Handoff {
-    /// Releases the group. Whoever holds the result can prove that `outgoing` has ended.
-    pub fn release(succession: Signed<Succession>, outgoing: &SecretKey) -> Self {
-        Self { release: outgoing.sign_digest(&hash(Tag::Release, &succession)), succession }
-    }
-}
-
-/// An owner's word that `owner` takes over. It follows the record `previous`.
-#[allow(missing_docs)]
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct OwnerChange {
-    pub version: u8,
-    pub group: GroupId,
-    pub previous: Hash,
-    pub owner: PublicKey,
-}
-
-/// One link of the chain.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Record {
-    /// See [`Genesis`].
-    Genesis(Genesis),
-    /// See [`Handoff`].
-    Handoff(Handoff),
-    /// A change of owner. The tenure signs too, so that a former owner cannot fork the chain.
-    Owner {
-        /// Signed by the outgoing owner.
-        change: Signed<OwnerChange>,
-        /// The current tenure's signature.
-        witness: Signature,
-    },
-    /// Begins a tenure with no release. Signed by the server that it names.
-    Loss(Signed<Loss>),
-    /// A change to the [`Provisions`].
-    Amendment {
-        /// Signed by the owner.
-        amendment: Signed<Amendment>,
-        /// By the key that the change names, if any.
-        consent: Option<Signature>,
-        /// The current tenure's signature.
-        witness: Signature,
-    },
-    /// Of a later release. It comes only after a [provision](crate::Provision::Later) that must be
-    /// understood, whose signatures any release can check.
-    Later(Extension),
-}
-
-impl Record {
-    /// The record of `change`, witnessed by `tenure`.
-    pub fn owner(change: Signed<OwnerChange>, tenure: &SecretKey) -> Self {
-        Self::Owner { witness: tenure.sign_digest(&hash(Tag::Witness, &change)), change }
-    }
-}
-
-/// Where a server can be reached, signed by that server. A higher serial replaces a lower.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(remote = "Self")]
-pub struct Card {
-    /// The server's key and addresses.
-    pub hint: Hint,
-    /// Rises when anything else changes.
-    pub serial: u64,
-    /// A label.
-    pub name: String,
-    /// A URL for browsers, which cannot pin a key.
-    pub web: Option<String>,
-    /// What later releases add. A card is advice, so none need be understood.
-    #[serde(default, skip_serializing_if = "Extensions::is_empty")]
-    pub extensions: Extensions,
-}
-
-tagged!(Charter => Charter, Order => Order, Succession => Succession, OwnerChange => OwnerChange,
-    Record => Record, Card => Card);
-
-extended!(Card);
-
-impl Card {
-    fn packed(&self) -> (&Hint, u64, &str, Growing<&String>) {
-        (&self.hint, self.serial, &self.name, Growing::of(self.web.as_ref(), &self.extensions))
-    }
-
-    fn unpacked((hint, serial, name, end): (Hint, u64, String, Growing<String>)) -> Self {
-        let (web, extensions) = end.parts();
-        Self { hint, serial, name, web, extensions }
-    }
-
-    pub(crate) fn within_limits(&self) -> bool {
-        let Self { hint, name, web, .. } = self;
-        hint.within_limits()
-            && name.len() <= LABEL_BYTES_MAX
-            && web.as_ref().is_none_or(|url| url.len() <= ADDRESS_BYTES_MAX)
-    }
-}
-
-impl Signed<Card> {
-    /// Whether the card is within its limits and signed by the server that it names.
-    pub fn is_valid(&self) -> bool {
-        self.value.within_limits() && self.claim(self.value.hint.server).holds()
-    }
-}
-
-/// The end of a chain as a source knows it. Unverified.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ChainPart {
-    /// How many records come before `records`.
-    pub skipped: u32,
-    /// The rest.
-    pub records: Vec<Record>,
-    /// The last tenure's server.
-    pub card: Option<Signed<Card>>,
-}
 
 /// One server's term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -202,6 +42,13 @@ pub struct Tenure {
     pub loss: u32,
     /// If it began with a loss, the time of the copy that it went on from.
     pub copied: Option<Time>,
+}
+
+impl Tenure {
+    /// That of a stream which it begins. All its commits are at or above it, and below the next loss's.
+    pub fn first_position(&self) -> Position {
+        u64::from(self.loss) << INDEX_BITS
+    }
 }
 
 /// Why records do not make a chain.
@@ -467,6 +314,19 @@ impl Chain {
     pub fn part(&self, known: u32, card: Option<Signed<Card>>) -> ChainPart {
         let skipped = known.min(self.records.len() as u32);
         ChainPart { skipped, records: self.records[skipped as usize..].to_vec(), card }
+    }
+
+    /// Whether this release can govern a group with these records, or be its standby.
+    pub fn is_supported(records: &[Record]) -> bool {
+        records.iter().all(|it| it.later_provision().is_none() && !matches!(it, Record::Later(_)))
+    }
+
+    /// Names the tenures since the last loss, by the record that began the first of them. Rival
+    /// branches may share a loss number, but not this.
+    pub fn epoch(&self) -> u32 {
+        let first = self.tenures().partition_point(|it| it.loss < self.current().loss);
+        let [a, b, c, d, ..] = self.tenures()[first].record.0;
+        u32::from_be_bytes([a, b, c, d])
     }
 }
 

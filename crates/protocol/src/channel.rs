@@ -3,107 +3,21 @@
 //! Each commit in one [cites](crate::Roots::citation) the group-wide stream, whose members, roles
 //! and rules at that point decide whether it is allowed.
 
-mod fold;
-mod past;
-
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::fold::{Citation, Footing};
-pub use self::past::{Subject, Superseded};
-use crate::fold::require;
 use crate::limits::CHANNELS_MAX;
+use crate::marks::CHANNEL_MARK;
+use crate::refusal::require;
 use crate::{
-    Content, Entry, Extensions, GroupId, MapValue, MerkleMap, Naming, Policy, PublicKey, Refusal,
-    State, StreamId, Tag, TailMode, Time, hash,
+    ChannelChange, Content, Entry, Extensions, GroupId, MapValue, MerkleMap, Naming, PublicKey,
+    Refusal, StreamId, Subject, Superseded, Tag, hash,
 };
 
-/// Ends a channel's id, and is followed by its policy. Nobody can make another stream's id end so.
-const MARK: [u8; 7] = *b"channel";
-
 impl StreamId {
-    /// The policy of this channel, which never changes. `None` for any other stream.
-    pub fn channel_policy(&self) -> Option<Policy> {
-        match self.0.last_chunk::<8>()? {
-            [mark @ .., 0] if *mark == MARK => Some(Policy::SinceJoin),
-            [mark @ .., 1] if *mark == MARK => Some(Policy::Full),
-            _ => None,
-        }
-    }
-
-    /// Whether it names a channel, which need not exist.
-    pub fn is_channel(&self) -> bool {
-        self.channel_policy().is_some()
-    }
-
     /// A channel's key in the group's list.
     fn key(self) -> PublicKey {
         PublicKey(self.0)
-    }
-}
-
-/// The mode that a tail has in each of its streams.
-#[derive(Clone, Debug)]
-pub struct Modes {
-    /// In the group-wide stream and in circles.
-    pub own: TailMode,
-    /// As [`crate::Open::channels`].
-    pub channels: Vec<(StreamId, TailMode)>,
-    /// It leaves some of the user's circles out, so one that it lacks is no reason to renew it.
-    pub is_partial: bool,
-    /// The [digest](crate::Offer::digest) of offers that the reader knows, and is not to be told of.
-    pub known_offers: Option<crate::Hash>,
-}
-
-impl Modes {
-    /// That of `stream`.
-    pub fn of(&self, stream: StreamId) -> TailMode {
-        let found = self.channels.binary_search_by_key(&stream, |(channel, _)| *channel);
-        found.map_or(self.own, |at| self.channels[at].1)
-    }
-
-    /// The one that is sent most.
-    pub fn heaviest(&self) -> TailMode {
-        let all = self.channels.iter().map(|(_, mode)| *mode).chain([self.own]);
-        all.min_by_key(|mode| *mode as u8).unwrap_or(self.own)
-    }
-}
-
-impl crate::Open {
-    /// Those of its tail, if it has one.
-    pub fn modes(&self) -> Option<Modes> {
-        self.tail.map(|own| Modes {
-            own,
-            channels: self.channels.clone(),
-            is_partial: false,
-            known_offers: None,
-        })
-    }
-}
-
-/// What a moderator does to the group's list of channels.
-#[allow(missing_docs)]
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ChannelChange {
-    /// Adds one, whose id is [that of the entry](Entry::channel).
-    Create {
-        name: String,
-        history: Policy,
-    },
-    Rename {
-        channel: StreamId,
-        name: String,
-    },
-    /// An archived channel can be read and purged, and nothing is added to it.
-    Archive {
-        channel: StreamId,
-        is_archived: bool,
-    },
-}
-
-impl From<ChannelChange> for Content {
-    fn from(change: ChannelChange) -> Self {
-        Self::Channel(change)
     }
 }
 
@@ -116,7 +30,7 @@ impl Entry {
                 // It stays the same if the entry is signed anew, so that others' lost writes can follow it.
                 let author = Self::author_hash(self.author, self.salt_hash());
                 let mut id = hash(Tag::Circle, &(group, author)).0;
-                id[24..31].copy_from_slice(&MARK);
+                id[24..31].copy_from_slice(&CHANNEL_MARK);
                 id[31] = history as u8;
                 StreamId(id)
             }
@@ -219,7 +133,7 @@ impl Channels {
     }
 
     /// Takes `entry`, which is allowed. Returns the slot of a name that it has replaced.
-    fn change(&mut self, entry: &Entry, group: GroupId, position: u64) -> Option<u64> {
+    pub(crate) fn change(&mut self, entry: &Entry, group: GroupId, position: u64) -> Option<u64> {
         let Content::Channel(change) = &entry.content else { return None };
         let id = entry.channel(group)?;
         let (name, naming, extensions) = Default::default();
@@ -247,15 +161,5 @@ impl Channels {
         self.named.remove(&position);
         self.rows.update(&id.key(), |row| (row.name, row.naming) = (String::new(), None));
         true
-    }
-}
-
-impl State {
-    /// Takes `entry`, which is allowed in the group-wide stream, before it changes anything else.
-    pub(crate) fn note_channels(&mut self, entry: &Entry, group: GroupId, at: (u64, Time)) {
-        self.keep_past(entry, at.0, at.1);
-        if let Some(former) = self.channels.change(entry, group, at.0) {
-            self.release(former);
-        }
     }
 }

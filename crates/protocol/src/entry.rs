@@ -1,267 +1,15 @@
 //! What authors sign.
 
-use std::ops::Range;
-
-use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::codec::hash_parts;
-use crate::limits::HOME_CONTACTS_MAX;
+use crate::content::texts;
+use crate::marks::mark;
 use crate::{
-    Annex, Certificate, Claim, Closing, CommitId, Contact, FORMAT_3, FORMAT_VERSION, GroupId, Hash,
-    InviteTerms, Jumps, NewOwner, OwnerChange, Policy, Profile, PublicKey, Role, SecretKey,
-    Setting, Signature, Signed, StreamId, Tag, Time, bounded, hash,
+    Admission, Annex, Claim, Contact, Content, Cover, Extension, FORMAT_3, FORMAT_VERSION, GroupId,
+    Hash, Keys, NewOwner, PublicKey, Salt, SecretKey, Signature, StreamId, Tag, Time, hash,
 };
-
-/// Random bytes that make an entry unique, and its hash unguessable once it is purged.
-pub type Salt = [u8; 16];
-
-/// Stream positions from `start` up to, not including, `end`.
-pub type Positions = Range<u64>;
-
-/// What an entry says.
-#[allow(missing_docs)]
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Content {
-    /// Opaque bytes, which the fold ignores.
-    Message { content_type: String, body: Bytes },
-    /// Position 0 of a stream. The author becomes its owner.
-    Create { name: String, history: Policy, profile: Profile },
-    /// Admits the author. `proof` is that of an [`Admission`](crate::Admission).
-    Join { invite: PublicKey, proof: Signature, profile: Profile },
-    /// Format 1 only: a circle's moderator admits a member of the group, unasked.
-    Add { user: PublicKey },
-    /// The author leaves.
-    Leave,
-    /// A moderator removes someone of lower rank.
-    Kick { user: PublicKey },
-    /// As a kick, and the user cannot return. Works on non-members too.
-    Ban { user: PublicKey },
-    /// Lifts a ban.
-    Unban { user: PublicKey },
-    /// The owner makes someone a moderator or a plain member.
-    SetRole { user: PublicKey, role: Role },
-    /// The author changes their name and home together. Group-wide stream only.
-    SetProfile(Profile),
-    /// Changes one setting.
-    Set(Setting),
-    /// A moderator publishes the public half of an invite.
-    Invite { key: PublicKey, terms: InviteTerms },
-    /// A moderator withdraws an invite.
-    Revoke { key: PublicKey },
-    /// An author purges their own message, name or topic, by opening its slot's author hash.
-    Retract { position: u64, salt_hash: Hash },
-    /// A moderator purges the messages in ascending, disjoint ranges.
-    Purge { ranges: Vec<Positions> },
-    /// The owner steps down to moderator. In the group-wide stream it carries the chain record.
-    PassOwnership { user: PublicKey, record: Option<Signed<OwnerChange>> },
-    /// By the authority: `user` is out of the group, and so of this circle.
-    Removal { user: PublicKey },
-    /// By the authority: the messages before `before` are older than the retention setting, which
-    /// may be 0 in an empty circle.
-    Expire { before: u64, retention_s: u32 },
-    /// By the authority: the last commit of its tenure. `server` governs from here.
-    Seal { position: u64, previous: CommitId, server: PublicKey },
-    /// By the authority: a handoff was abandoned after `server` may have received a copy.
-    HandoffAborted { server: PublicKey },
-    /// By the authority: the stream moves to the next format. In the move to format 2, each invite
-    /// that is still live by the new rules gains its maker, and the others go.
-    Upgrade,
-    /// A circle's moderator offers a place to a member of the group.
-    Offer { user: PublicKey },
-    /// The author takes the place that they were offered.
-    Accept,
-    /// The author turns it down.
-    Decline,
-    /// By the authority: the circle is empty for good, or is [kept for](crate::State::kept_for) its last member.
-    Close(Closing),
-    /// By the authority: all that is known of where `home`, which a member names, can be called.
-    /// Group-wide stream only.
-    Home {
-        home: PublicKey,
-        #[serde(deserialize_with = "bounded::list::<HOME_CONTACTS_MAX, _, _>")]
-        contacts: Vec<Contact>,
-    },
-    /// The author changes their name. Group-wide stream only.
-    SetName(String),
-    /// The author changes their home. Group-wide stream only.
-    SetHome(Option<PublicKey>),
-    /// By the authority: the first commit of `tenure`, which began with a loss. It ends all earlier
-    /// tenures, and what they committed from `first_lost` on is gone. Also upgrades the stream.
-    Loss { tenure: u32, first_lost: u64, owner: Option<NewOwner> },
-    /// By the authority: `certificate` says which key signs for `user` from here.
-    Certify { user: PublicKey, certificate: Box<Certificate> },
-    /// A moderator pauses an invite, or lets it admit again.
-    PauseInvite { key: PublicKey, is_paused: bool },
-    /// A moderator sets how many an invite admits in a minute, or lifts that limit.
-    RateInvite { key: PublicKey, per_minute: Option<u32> },
-    /// By the authority: from here on this server, or none, is the standby, and reads every circle.
-    /// Group-wide stream only.
-    Standby(Option<crate::Hint>),
-    /// By the authority, as the commit after a loss slot: the copy that it went on from lacks the
-    /// texts in these ascending, disjoint ranges, so they are purged.
-    Missing { ranges: Vec<Positions> },
-    /// A [`Self::Certify`] that leaves the user's home, since the new key has named the same one.
-    CertifyAtHome { user: PublicKey, certificate: Box<Certificate> },
-    /// A moderator changes the list of channels. Group-wide stream only.
-    Channel(crate::ChannelChange),
-    /// By the authority: position 0 of a channel that has just been listed.
-    BeginChannel(Policy),
-    /// By the authority: the `recovery` key of `user` has given them another home, or none. Group-wide
-    /// stream only.
-    Rehome { user: PublicKey, recovery: PublicKey, residence: Box<crate::Residence> },
-    /// Of a later release. A reader links it, and the fold refuses it.
-    Later(crate::Extension),
-    /// A moderator silences someone of lower rank in all the group's streams, for so many seconds from
-    /// this commit. 0 lifts that. It works on non-members too. Group-wide stream only.
-    Timeout { user: PublicKey, for_s: u32 },
-    /// The owner makes an invite the group's own, which [lasts](crate::Gate::is_lasting) whatever
-    /// becomes of its maker, or undoes that. Group-wide stream only.
-    KeepInvite { key: PublicKey, is_lasting: bool },
-    /// By the authority, which has stopped uncleanly: this commit has `position`, and those that it
-    /// passes over are never used. See [`Jumps`].
-    Jump { position: u64 },
-}
-
-/// The part of an entry's kind that its commit id shows even after a purge.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Class {
-    /// The only class that can be withheld.
-    Message,
-    /// Withholds messages. Counted with them, so that a light tail cannot skip one.
-    Purge,
-    /// Membership, settings, invites and notices.
-    State,
-    /// Ends a tenure.
-    Seal,
-}
-
-impl Class {
-    /// Whether it adds to a header's count of messages.
-    pub fn is_counted(self) -> bool {
-        matches!(self, Self::Message | Self::Purge)
-    }
-}
-
-impl Content {
-    /// The content's class.
-    pub fn class(&self) -> Class {
-        match self {
-            Self::Message { .. } => Class::Message,
-            Self::Retract { .. }
-            | Self::Purge { .. }
-            | Self::Expire { .. }
-            | Self::Missing { .. } => Class::Purge,
-            Self::Seal { .. } => Class::Seal,
-            _ => Class::State,
-        }
-    }
-
-    /// Whether the tenure key signs this, rather than a member.
-    pub fn is_by_authority(&self) -> bool {
-        matches!(
-            self,
-            Self::Removal { .. }
-                | Self::Expire { .. }
-                | Self::Seal { .. }
-                | Self::HandoffAborted { .. }
-                | Self::Upgrade
-                | Self::Close(_)
-                | Self::Home { .. }
-                | Self::Loss { .. }
-                | Self::Jump { .. }
-                | Self::Certify { .. }
-                | Self::CertifyAtHome { .. }
-                | Self::Rehome { .. }
-                | Self::Standby(_)
-                | Self::BeginChannel(_)
-                | Self::Missing { .. }
-        )
-    }
-
-    /// Whether, in the group-wide stream, it gives its author a home or says that they have none.
-    pub fn sets_home(&self) -> bool {
-        matches!(
-            self,
-            Self::Create { .. } | Self::Join { .. } | Self::SetProfile(_) | Self::SetHome(_)
-        )
-    }
-
-    /// The home that this content gives its author.
-    pub fn named_home(&self) -> Option<PublicKey> {
-        match self {
-            Self::Create { profile, .. }
-            | Self::Join { profile, .. }
-            | Self::SetProfile(profile) => profile.home,
-            Self::SetHome(home) => *home,
-            _ => None,
-        }
-    }
-
-    /// The tenure of its commit, if that is not the one that the stream had come to.
-    pub fn begins(&self) -> Option<u32> {
-        if let Self::Loss { tenure, .. } = *self { Some(tenure) } else { None }
-    }
-
-    /// The earlier position whose [`crate::Facts`] the fold needs to judge this content.
-    pub fn cited(&self) -> Option<u64> {
-        match self {
-            Self::Retract { position, .. } => Some(*position),
-            Self::Purge { ranges } => Some(ranges.first()?.start),
-            Self::Expire { before, .. } => (crate::within_loss(*before) > 0).then(|| before - 1),
-            _ => None,
-        }
-    }
-
-    /// Its index, in a stream with these `jumps`.
-    pub fn cites(&self, jumps: &Jumps) -> Option<u64> {
-        Some(jumps.index_of(self.cited()?))
-    }
-
-    /// The ascending ranges of indexes whose messages this content purges. The fold has seen to it
-    /// that it names no position in a hole.
-    pub fn purged(&self, jumps: &Jumps) -> std::borrow::Cow<'_, [Positions]> {
-        let mut ranges = self.named();
-        if ranges.last().is_some_and(|last| jumps.index_of(last.end) != last.end) {
-            ranges.to_mut().iter_mut().for_each(|it| *it = jumps.indexes_of(it));
-        }
-        ranges
-    }
-
-    /// The same, as the positions that it names.
-    pub fn named(&self) -> std::borrow::Cow<'_, [Positions]> {
-        let one = |range| std::iter::once(range).collect::<Vec<_>>().into();
-        match self {
-            Self::Retract { position, .. } => one(*position..position.saturating_add(1)),
-            Self::Expire { before, .. } => one(0..*before),
-            Self::Purge { ranges } | Self::Missing { ranges } => ranges.into(),
-            _ => (&[]).into(),
-        }
-    }
-
-    /// Whether this content purges a message at `position`.
-    pub fn purges(&self, position: u64) -> bool {
-        let ranges = self.named();
-        let next = ranges.partition_point(|range| range.end <= position);
-        ranges.get(next).is_some_and(|range| range.contains(&position))
-    }
-
-    /// Whether it changes its author's name or home.
-    pub fn changes_profile(&self) -> bool {
-        matches!(self, Self::SetProfile(_) | Self::SetName(_) | Self::SetHome(_))
-    }
-
-    /// The join of `joiner` to `stream` with `invite`.
-    pub fn join(
-        group: GroupId,
-        stream: StreamId,
-        invite: &SecretKey,
-        joiner: PublicKey,
-        profile: Profile,
-    ) -> Self {
-        crate::Admission::sign(invite, (group, stream, joiner), None).join(profile)
-    }
-}
 
 /// A signed entry. Its group and stream are signed too, but travel beside it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -408,7 +156,7 @@ impl Entry {
     pub fn circle(&self, group: GroupId) -> StreamId {
         let mut id = hash(Tag::Circle, &self.digest(group, StreamId::ZERO)).0;
         if let (FORMAT_3.., Content::Create { history, .. }) = (self.version, &self.content) {
-            crate::warrant::mark(&mut id, *history);
+            mark(&mut id, *history);
         }
         StreamId(id)
     }
@@ -490,6 +238,107 @@ impl Entry {
             _ => self.admits(),
         }
     }
+
+    /// That of a join.
+    pub fn admission(&self) -> Option<Admission> {
+        let Content::Join { invite, proof, .. } = self.content else { return None };
+        Some(Admission { invite, proof, pass: self.annex.pass })
+    }
+
+    /// What it shows of its author's keys.
+    pub fn keys(&self) -> Keys {
+        self.annex.signer.keys(self.author)
+    }
+
+    /// Whose reads end with it: those of a user whom it shuts out, or whose key it replaces.
+    pub fn ends_reads(&self) -> Option<PublicKey> {
+        match &self.content {
+            Content::Certify { user, certificate }
+            | Content::CertifyAtHome { user, certificate } => {
+                (certificate.number > 0).then_some(*user)
+            }
+            _ => self.shuts_out(),
+        }
+    }
+
+    /// Whose home it changes, beside an author's own.
+    pub fn rehomes(&self) -> Option<PublicKey> {
+        if let Content::Rehome { user, .. } = self.content { Some(user) } else { None }
+    }
+
+    /// Whom it removes, or in whose name it closes a circle.
+    pub fn shuts_out(&self) -> Option<PublicKey> {
+        match self.content {
+            Content::Close(closing) => Some(closing.user),
+            _ => self.removes(),
+        }
+    }
+
+    fn later_parts(&self) -> impl Iterator<Item = &Extension> {
+        self.content.later_kind().into_iter().chain(self.annex.extensions.iter())
+    }
+
+    /// Whether any part of it is of a later release. Only that can fold it.
+    pub fn is_later(&self) -> bool {
+        self.later_parts().next().is_some()
+    }
+
+    pub(crate) fn is_critical(&self) -> bool {
+        self.later_parts().any(Extension::is_critical)
+    }
+
+    /// The lowest index that it can have. From format 3 on, one that
+    /// [tightens history](Content::tightens_history) ends its salt with the size of the stream as
+    /// its author found it.
+    pub fn earliest(&self) -> u64 {
+        let is_placed = self.version >= crate::FORMAT_3 && self.content.tightens_history();
+        self.salt.last_chunk().filter(|_| is_placed).map_or(0, |end| u64::from_le_bytes(*end))
+    }
+
+    /// Sets [`Self::earliest`], if it has one. It must then be signed.
+    pub fn not_before(mut self, index: u64) -> Self {
+        if self.version >= crate::FORMAT_3 && self.content.tightens_history() {
+            *self.salt.last_chunk_mut().expect("a salt is longer") = index.to_le_bytes();
+        }
+        self
+    }
+
+    /// The [epoch](crate::Chain::epoch) that it is signed for. No other takes it, so it cannot land ahead
+    /// of an earlier entry that a loss has taken without its author knowing.
+    pub fn epoch(&self) -> Option<u32> {
+        self.annex.turn.filter(|_| !self.content.takes_turn() && self.first_tenure().is_none())
+    }
+
+    /// The only tenure that takes this creation, but for a later one that begins with a loss. A circle's
+    /// id covers it, so it shows that no earlier tenure has had the circle, whatever any date says.
+    pub fn first_tenure(&self) -> Option<u32> {
+        let is_creation = matches!(self.content, Content::Create { .. });
+        self.annex.turn.filter(|_| is_creation && self.version >= crate::FORMAT_4)
+    }
+
+    /// Nobody but `author` can guess these, although the entry's own salt stays public.
+    pub(crate) fn new_covers(&self, author: &SecretKey) -> Vec<Option<Cover>> {
+        let salt = |index: u8| {
+            let secret = hash(Tag::TextSalt, &(author.seed(), self.salt, index));
+            std::array::from_fn(|at| secret.0[at])
+        };
+        if self.version < FORMAT_3 { Vec::new() } else { self.content.covers(salt) }
+    }
+
+    /// Whether its names or its topic have been taken out.
+    pub fn is_stripped(&self) -> bool {
+        self.annex.covers.iter().flatten().any(|cover| cover.is_stripped())
+    }
+
+    /// The entry without its names or its topic, if it holds any that can go. Its hashes are the same.
+    pub fn stripped(&self) -> Option<Self> {
+        self.annex.covers.iter().flatten().find(|cover| !cover.is_stripped())?;
+        let mut entry = self.clone();
+        for (text, cover) in texts!(&mut entry.content).zip(&mut entry.annex.covers) {
+            cover.iter_mut().for_each(|cover| cover.strip(text));
+        }
+        Some(entry)
+    }
 }
 
 /// An entry with the stream that it is for.
@@ -499,4 +348,52 @@ pub struct Addressed {
     pub stream: StreamId,
     /// The entry.
     pub entry: Entry,
+}
+
+impl Serialize for Entry {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { version, author, salt, deadline, content, annex, signature } = self;
+        if serializer.is_human_readable() {
+            Self::serialize(self, serializer)
+        } else if *version < FORMAT_3 {
+            (version, author, salt, deadline, content, signature).serialize(serializer)
+        } else {
+            (version, author, salt, deadline, content, annex, signature).serialize(serializer)
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Entry {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        match deserializer.is_human_readable() {
+            true => Self::deserialize(deserializer),
+            false => deserializer.deserialize_tuple(7, Fields),
+        }
+    }
+}
+
+struct Fields;
+
+impl<'de> Visitor<'de> for Fields {
+    type Value = Entry;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("an entry")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Entry, A::Error> {
+        fn next<'de, A: SeqAccess<'de>, T: Deserialize<'de>>(from: &mut A) -> Result<T, A::Error> {
+            from.next_element()?.ok_or_else(|| Error::custom("an entry is cut short"))
+        }
+        let version = next(&mut fields)?;
+        Ok(Entry {
+            version,
+            author: next(&mut fields)?,
+            salt: next(&mut fields)?,
+            deadline: next(&mut fields)?,
+            content: next(&mut fields)?,
+            annex: if version < FORMAT_3 { Annex::default() } else { next(&mut fields)? },
+            signature: next(&mut fields)?,
+        })
+    }
 }

@@ -147,3 +147,15 @@ impl Evidence {
         Ok(Finding { stream, position, tenures })
     }
 }
+
+impl Chain {
+    /// The proof that a tenure signed both this chain's record and that of `rival` where they part.
+    /// There is none if either is a loss.
+    pub fn evidence_against(&self, rival: &Self) -> Option<Evidence> {
+        let fork = self.fork(rival)?;
+        let records = [self, rival].map(|chain| chain.records()[fork].clone());
+        Record::accuse_tenure(&records).then_some(())?;
+        let chain = self.up_to(fork).ok()?;
+        Some(Evidence::Branches { chain, records })
+    }
+}

@@ -1,63 +1,8 @@
 //! A statement signs a Merkle root of its heads, so that one head can be kept and shown without the
 //! others. A snapshot's names every stream, and evidence would otherwise grow as their square.
 
-use serde::{Deserialize, Serialize};
-
-use crate::{
-    Claim, Hash, Head, PublicKey, Signed, Statement, Tag, Tagged, Verdict, bounded, hash, tree,
-};
-
-/// Enough for the most heads that a statement can have.
-const DEPTH_MAX: usize = crate::limits::SNAPSHOT_STREAMS_MAX.ilog2() as usize;
-
-/// The way from one head to the root of them all.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HeadPath {
-    /// Its place among them.
-    pub index: u32,
-    /// From the leaves up.
-    #[serde(deserialize_with = "bounded::list::<DEPTH_MAX, _, _>")]
-    pub siblings: Vec<Hash>,
-}
-
-/// Each level of the tree, from the leaves up to the root.
-fn levels(heads: &[Head]) -> impl Iterator<Item = Vec<Hash>> {
-    let leaves = Vec::from_iter(heads.iter().map(|head| hash(Tag::Head, head)));
-    let parent = |pair: &[Hash]| tree::parent(&pair[0], pair.get(1).unwrap_or(&Hash::ZERO));
-    std::iter::successors(Some(leaves), move |level| {
-        (level.len() > 1).then(|| level.chunks(2).map(parent).collect())
-    })
-}
-
-impl HeadPath {
-    fn root(&self, head: &Head) -> Hash {
-        let up = |node, (level, sibling)| match self.index >> level & 1 {
-            0 => tree::parent(&node, sibling),
-            _ => tree::parent(sibling, &node),
-        };
-        (0..DEPTH_MAX).zip(&self.siblings).fold(hash(Tag::Head, head), up)
-    }
-}
-
-impl Tagged for Statement {
-    const TAG: Tag = Tag::Statement;
-
-    fn digest(&self) -> Hash {
-        let (root, verdicts) = match (&self.heads[..], &self.verdicts[..]) {
-            ([head], [verdicts @ .., Verdict::Among(path)]) => (path.root(head), verdicts),
-            ([] | [_], _) => return self.flat_digest(),
-            (heads, verdicts) => (levels(heads).last().expect("it has leaves")[0], verdicts),
-        };
-        hash(Tag::Heads, &(self.heading(), root, verdicts))
-    }
-}
-
-impl Statement {
-    /// What releases up to 0.4.0 signed, however many heads there were.
-    pub fn flat_digest(&self) -> Hash {
-        hash(Self::TAG, self)
-    }
-}
+use crate::head_path::levels;
+use crate::{Claim, Hash, Head, HeadPath, PublicKey, Signed, Statement, Verdict};
 
 impl Signed<Statement> {
     /// Whether `key` signed this statement, which may have been kept from an earlier release.

@@ -3,9 +3,13 @@
 use std::ops::RangeInclusive;
 
 use crate::ChannelChange::{Create, Rename};
-use crate::fold::require;
+use crate::admission::is_within_pass;
 use crate::limits::*;
-use crate::{Content, Entry, FORMAT_1, FORMAT_2, FORMAT_3, FORMAT_VERSION, Refusal, Setting, Time};
+use crate::refusal::{check_deadline, require};
+use crate::{
+    Content, Entry, FORMAT_1, FORMAT_2, FORMAT_3, FORMAT_4, FORMAT_VERSION, Refusal, Setting,
+    Signer, Time,
+};
 
 impl Content {
     /// Checks the limits that do not depend on any state.
@@ -85,7 +89,25 @@ impl Entry {
         require(self.annex.turn.is_some() || !takes_turn, Refusal::Misplaced)?;
         require(self.covers_fit() && self.signer_fits(), Refusal::Misplaced)?;
         self.content.check_size_in(self.version)?;
-        crate::request::check_deadline(self.deadline, time)?;
+        check_deadline(self.deadline, time)?;
         self.check_pass()
+    }
+
+    /// A join ends no later than its pass, so no other clock than the deadline's decides.
+    pub(crate) fn check_pass(&self) -> Result<(), Refusal> {
+        let Some(until) = self.annex.pass else { return Ok(()) };
+        require(self.version >= FORMAT_4 && self.admission().is_some(), Refusal::Misplaced)?;
+        require(is_within_pass(self.deadline, until), Refusal::PassInvalid)
+    }
+
+    pub(crate) fn signer_fits(&self) -> bool {
+        match &self.annex.signer {
+            Signer::First => true,
+            _ if self.version < FORMAT_3 || self.content.is_by_authority() => false,
+            Signer::Appointing(_) => {
+                matches!(self.content, Content::Create { .. } | Content::Join { .. })
+            }
+            Signer::Certified(certificate) => certificate.number > 0,
+        }
     }
 }

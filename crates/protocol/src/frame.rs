@@ -2,27 +2,30 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{encode_into, tagged};
-use crate::ending::{Growing, extended};
-use crate::limits::{
-    ENTRIES_MAX, LINK_HOMES_MAX, OFFERS_MAX, RIVALS_MAX, SNAPSHOT_STREAMS_MAX, TAIL_STEPS_MAX,
-    WITNESSED_RUNS_MAX,
-};
+use crate::codec::encode_into;
+use crate::ending::Growing;
+use crate::limits::{RIVALS_MAX, SNAPSHOT_STREAMS_MAX, TAIL_STEPS_MAX, WITNESSED_RUNS_MAX};
 use crate::{
-    ChainPart, CommitId, Entry, Extension, Extensions, GroupId, Hash, Header, Hint, Invite,
-    MapProof, Member, Nonce, Opening, Parcel, Positions, PublicKey, Refusal, Roots, Settings,
-    ShortExtension, Signed, Skips, Slot, Slots, StreamId, Tag, Tick, Time, Vouch, bounded, hash,
+    Attestation, ChainPart, Entry, Extension, GroupId, Hash, Head, Header, Invite, MapProof,
+    Member, Opening, Parcel, Positions, Problem, Roots, Settings, ShortExtension, Signed, Skip,
+    Skips, Slot, Slots, Statement, Tag, Tick, Time, Verdict, Vouch, bounded, hash,
 };
 
 const CHAIN_TAG: u8 = 0;
+
 const VERDICTS_TAG: u8 = 1;
+
 const SNAPSHOT_TAG: u8 = 2;
+
 const PROBLEM_TAG: u8 = 7;
+
 const STATUS_TAG: u8 = 8;
+
 const LATER_TAG: u8 = 17;
+
 const LATER_STATUS_TAG: u8 = 7;
 
 /// One piece of a response.
@@ -192,6 +195,11 @@ impl Frame {
             _ => 0,
         }
     }
+
+    /// Whether it is of a later release. One that is not [skipped](Self::is_skipped) ends a reply.
+    pub fn is_later(&self) -> bool {
+        matches!(self, Self::Later(_) | Self::Status(Status::Later(_)))
+    }
 }
 
 /// A server's word that it is still there. It holds no count, which could weigh hidden
@@ -226,253 +234,6 @@ impl Status {
     }
 }
 
-/// Signed by `server`, it shows that a quorum of its replicas was up after `nonce` was drawn.
-#[allow(missing_docs)]
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Attestation {
-    pub server: PublicKey,
-    pub nonce: Nonce,
-}
-
-/// An unsigned answer. It is advice from whoever was asked, and says nothing about the group.
-#[allow(missing_docs)]
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum Problem {
-    /// A limit on load fired before anything was done.
-    #[error("the server is busy; retry in {retry_after_ms} ms")]
-    Busy { retry_after_ms: u32 },
-    /// This replica cannot answer now, and another may. A write may or may not have happened.
-    #[error("the replica is starting, or cannot reach a quorum or the authority")]
-    Unavailable,
-    /// The server does not govern the group at that tenure, and knows of no later one.
-    #[error("the server does not know the group at that tenure")]
-    UnknownGroup,
-    /// The home has no account for the user.
-    #[error("the user is not registered at this server")]
-    NotRegistered,
-    /// The handle belongs to another key, or the key has another handle.
-    #[error("the handle is taken, or the key already has another")]
-    HandleTaken,
-    /// The operator's policy forbids it.
-    #[error("the server's operator does not allow this")]
-    NotAllowed,
-    /// The request breaks the protocol.
-    #[error("bad request: {0:?}")]
-    BadRequest(String),
-    /// The authority has lost part of the group's history, and will not sign a second one.
-    #[error("the server has stopped the group, because it lost part of its history")]
-    Stopped,
-    /// The server has no room for what only adds, or the caller has used their part of its reserve.
-    #[error("the server is full")]
-    Full,
-    /// The operator has blocked the group or the user.
-    #[error("{0}")]
-    Blocked(crate::Block),
-    /// The caller has used up a quota of their own.
-    #[error("{0}")]
-    OverQuota(crate::Quota),
-    /// A registration's token admits nobody.
-    #[error("the token is not valid: it is unknown, expired, revoked or used up")]
-    BadToken,
-    /// The request may be older than the account's last change. Its giver signs it again with `place`.
-    #[error("the account is being changed from elsewhere")]
-    Overtaken { place: u64 },
-    /// See [`crate::CopyChoice::Newest`].
-    #[error("the group's standby has a newer copy, or has not answered")]
-    OlderCopy,
-    /// The answer needs a block that none of the authority's replicas has.
-    #[error("its disks have lost a part of the history that this needs")]
-    HistoryLost,
-    /// The request is of a kind that only later releases know, or has a part that they must understand.
-    #[error("the server's release does not have this")]
-    Unsupported,
-    /// Of a later release. It is a no.
-    #[error("a reason that this program does not know")]
-    Later(Extension),
-}
-
-/// A stream's commit at one position.
-#[allow(missing_docs)]
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Head {
-    pub stream: StreamId,
-    pub position: u64,
-    pub id: CommitId,
-}
-
-/// The one thing that a tenure key signs for readers.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(remote = "Self")]
-pub struct Statement {
-    /// The group.
-    pub group: GroupId,
-    /// The signer.
-    pub tenure: u32,
-    /// The authority's time.
-    pub time: Time,
-    /// The digest of the request answered, which covers its sender and nonce. `None` in a tail.
-    pub request: Option<Hash>,
-    /// The heads of one cut, the group-wide stream first.
-    pub heads: Vec<Head>,
-    /// What became of each entry of the request, or of the request itself. Then, if the answer
-    /// has pages, a [`Verdict::Pages`].
-    pub verdicts: Vec<Verdict>,
-    /// What later releases add. A tail's has none, since homes rebuild it.
-    #[serde(default, skip_serializing_if = "Extensions::is_empty")]
-    pub extensions: Extensions,
-}
-
-#[derive(Deserialize)]
-struct PackedStatement(
-    (GroupId, u32, Time, Growing<Hash>),
-    #[serde(deserialize_with = "bounded::list::<SNAPSHOT_STREAMS_MAX, _, _>")] Vec<Head>,
-    #[serde(deserialize_with = "bounded::list::<{ ENTRIES_MAX + 2 }, _, _>")] Vec<Verdict>,
-);
-
-extended!(Statement);
-
-tagged!(Attestation => Attestation);
-
-impl Statement {
-    /// What is encoded before its heads.
-    pub(crate) fn heading(&self) -> (GroupId, u32, Time, Growing<Hash>) {
-        (self.group, self.tenure, self.time, Growing::of(self.request, &self.extensions))
-    }
-
-    fn packed(&self) -> impl Serialize {
-        (self.heading(), &self.heads, &self.verdicts)
-    }
-
-    fn unpacked(
-        PackedStatement((group, tenure, time, end), heads, verdicts): PackedStatement,
-    ) -> Self {
-        let (request, extensions) = end.parts();
-        Self { group, tenure, time, request, heads, verdicts, extensions }
-    }
-
-    /// What a tenure signs for a tail frame that ends at `head`, whose commit has that `time`.
-    pub fn of_tail(group: GroupId, tenure: u32, time: Time, head: Head) -> Self {
-        let (verdicts, extensions) = Default::default();
-        Self { group, tenure, time, request: None, heads: vec![head], verdicts, extensions }
-    }
-
-    /// Whether it says that a join took effect.
-    pub fn has_joined(&self) -> bool {
-        self.verdicts.contains(&Verdict::Joined)
-    }
-
-    /// Every commit that the statement vouches for.
-    pub fn commits(&self) -> impl Iterator<Item = Head> {
-        self.heads.iter().copied().chain(self.headers().map(Header::head))
-    }
-
-    /// What it says that jumps add to the position of `head`, if it is a receipt for that. Otherwise 0.
-    pub fn offset_of(&self, head: &Head) -> u64 {
-        let (verdicts, offsets) = Verdict::split_offsets(self.known_verdicts());
-        let is_its =
-            |it: &Verdict| matches!(it, Verdict::Committed(header) if header.head() == *head);
-        offsets.and_then(|all| all.get(verdicts.iter().position(is_its)?).copied()).unwrap_or(0)
-    }
-
-    /// Those of its receipts that name a commit.
-    pub fn headers(&self) -> impl Iterator<Item = &Header> {
-        self.verdicts.iter().filter_map(|verdict| match verdict {
-            Verdict::Committed(header) if !header.is_blank() => Some(header),
-            _ => None,
-        })
-    }
-}
-
-/// See [`Statement::verdicts`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Verdict {
-    /// The entry is saved. The header opens its commit id, unless it is [blank](Header::blanked).
-    Committed(Header),
-    /// The join took effect, now or earlier. The snapshot shows whether it still holds.
-    Joined,
-    /// Nothing was done.
-    Refused(Refusal),
-    /// How a handoff ended.
-    Handoff(HandoffOutcome),
-    /// The hash of where each page of the answer starts and ends, and of what it skips and withholds. A slot
-    /// has the same id whether or not it is withheld, so the heads do not cover that.
-    Pages(Hash),
-    /// The answer to [`crate::Operation::Offers`]. A full list may be followed by more.
-    Offers(#[serde(deserialize_with = "bounded::list::<OFFERS_MAX, _, _>")] Vec<Offer>),
-    /// The answer to [`crate::Operation::Homes`].
-    Homes {
-        /// Those with the most members first.
-        #[serde(deserialize_with = "bounded::list::<LINK_HOMES_MAX, _, _>")]
-        homes: Vec<Hint>,
-        /// The chain's last record. No other answer shows a member that a new owner has added one.
-        last: Hash,
-    },
-    /// The attempt that an order to hand off must name: the one under way, or else the next.
-    Attempt(u64),
-    /// The answer to [`crate::Operation::Seal`]. A circle has none of a tenure that it began after,
-    /// and shows its stripped creation, as a warrant would.
-    Seal(Option<Box<Entry>>),
-    /// Not signed, and in no answer. It ends an [excerpt](Signed::excerpts), whose one head stood among others.
-    Among(crate::HeadPath),
-    /// After the verdicts on an open's joins, for each stream whose reader may read a stay before
-    /// their present one: where the first began, or their floor if that is later.
-    Returns(
-        #[serde(deserialize_with = "bounded::list::<SNAPSHOT_STREAMS_MAX, _, _>")]
-        Vec<(StreamId, u64)>,
-    ),
-    /// The answer to [`crate::Operation::Own`]: ascending indexes, each with its entry's salt hash.
-    Own(
-        #[serde(deserialize_with = "bounded::list::<{ crate::limits::OWN_SLOTS }, _, _>")]
-        Vec<(u64, Hash)>,
-    ),
-    /// The answer to a [`crate::Operation::Check`] that names the present heads.
-    Current,
-    /// In no answer. See [`crate::Overload`].
-    Overloaded,
-    /// Of a later release. One that may be passed over goes before all others.
-    Later(Extension),
-    /// The answer to [`crate::Operation::Preview`], under the statement's one head.
-    Preview(Box<crate::Preview>),
-    /// After the verdicts on a request's entries, unless all are 0: for each, what [jumps](crate::Jumps)
-    /// add to the position of its commit.
-    Offsets(#[serde(deserialize_with = "bounded::list::<ENTRIES_MAX, _, _>")] Vec<u64>),
-}
-
-impl Verdict {
-    /// Those on a request's entries, and their [offsets](Self::Offsets) if any are given.
-    pub fn split_offsets(verdicts: &[Self]) -> (&[Self], Option<&[u64]>) {
-        match verdicts.split_last() {
-            Some((Self::Offsets(offsets), rest)) => (rest, Some(offsets)),
-            _ => (verdicts, None),
-        }
-    }
-}
-
-/// A place in a circle, which the member can accept or decline.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Offer {
-    /// The circle.
-    pub circle: StreamId,
-    /// Its present name.
-    pub name: String,
-    /// The moderator who made the offer.
-    pub maker: PublicKey,
-    /// The last time at which it can be accepted.
-    pub expires: Time,
-}
-
-impl Offer {
-    /// Stands for the first page of a user's `offers`. A circle's name is left out: a change to it is no
-    /// news for someone outside.
-    pub fn digest(offers: &[Self]) -> Hash {
-        let page = offers.iter().take(OFFERS_MAX);
-        crate::hash(
-            crate::Tag::Circle,
-            &Vec::from_iter(page.map(|it| (it.circle, it.maker, it.expires))),
-        )
-    }
-}
-
 impl Verdict {
     /// The verdict on the pages in `parts`, if there are any.
     pub fn on_pages(parts: &[StreamSnapshot]) -> Option<Self> {
@@ -487,46 +248,6 @@ impl Verdict {
         let outlines = Vec::from_iter(parts.iter().map(|part| part.page.as_ref().map(outline)));
         outlines.iter().any(Option::is_some).then(|| Self::Pages(hash(Tag::Pages, &outlines)))
     }
-}
-
-/// See [`Verdict::Handoff`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum HandoffOutcome {
-    /// The target's operator does not take this group.
-    #[error("the target server declined the group")]
-    Declined,
-    /// The target did not answer, or stopped making progress.
-    #[error("the target server could not be reached, or stalled")]
-    Stalled,
-    /// The target's copy did not verify.
-    #[error("the target server's copy did not verify")]
-    CopyFailed,
-    /// The target speaks this wire version, and the authority another.
-    #[error("the target server speaks wire version {0}, and the group's authority another")]
-    Incompatible(u8),
-    /// The group does not fit on the target's disks, or in its memory.
-    #[error("the target server has no room for the group")]
-    NoRoom,
-    /// The move would have changed the group's deadlines, or the target could not take its dates.
-    #[error("the servers' clocks rule it out: {0}")]
-    Clocks(ClockFault),
-}
-
-/// See [`HandoffOutcome::Clocks`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum ClockFault {
-    /// The authority's clocks have leapt, and its operator has not confirmed them.
-    #[error("the time of the group's authority is not confirmed")]
-    SourceUnconfirmed,
-    /// The same, of the target.
-    #[error("the target server's time is not confirmed")]
-    TargetUnconfirmed,
-    /// By so many seconds.
-    #[error("the target server's time is {0} s ahead of the group's")]
-    TargetAhead(u32),
-    /// By at least so many seconds.
-    #[error("the target server's time is {0} s behind the group's")]
-    TargetBehind(u32),
 }
 
 /// Consecutive slots that can be checked alone against a head.
@@ -664,4 +385,21 @@ pub enum Step {
     Slots(Slots),
     /// Commits that a light tail leaves out.
     Skip(crate::Skip),
+}
+
+impl Span {
+    /// Its slots, cut at each of `skips`, with the skip that follows each run but the last.
+    pub(crate) fn runs(
+        &self,
+        skips: &Skips,
+    ) -> impl Iterator<Item = Result<(Slots, Option<Skip>), crate::DecodeError>> {
+        let (mut rest, mut position) = (self.slots.clone(), self.opening.position);
+        skips.iter().map(Some).chain([None]).map(move |skip| {
+            let Some(skip) = skip.transpose()? else { return Ok((rest.clone(), None)) };
+            let run = rest.slice(0, skip.positions.start.saturating_sub(position));
+            rest.0.advance(run.0.len());
+            position = skip.positions.end;
+            Ok((run, Some(skip)))
+        })
+    }
 }

@@ -9,6 +9,9 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 /// Whole seconds since the Unix epoch.
 pub type Time = u32;
 
+/// Random bytes that make an entry unique, and its hash unguessable once it is purged.
+pub type Salt = [u8; 16];
+
 /// Text that is not an id.
 #[derive(Debug, thiserror::Error)]
 #[error("expected {0} hexadecimal digits")]

@@ -1,14 +1,15 @@
 //! The two ways to name a commit. A [`Numbering`](crate::Numbering) turns one into the other.
 
 use std::fmt;
-use std::ops::{Add, Sub};
+use std::ops::{Add, Range, Sub};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CommitId, Head, Header, Numbering, StreamId};
-
 /// A commit's lasting name, which every call of the client takes and gives.
 pub type Position = u64;
+
+/// Stream positions from `start` up to, not including, `end`.
+pub type Positions = Range<u64>;
 
 /// The number of commits before one in its stream. After a loss it is used again, so it does not
 /// pass for a [`Position`]:
@@ -53,37 +54,27 @@ impl fmt::Display for Index {
     }
 }
 
-/// A [`Head`] as an application is given it.
-#[allow(missing_docs)]
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PlacedHead {
-    pub stream: StreamId,
-    pub position: Position,
-    pub id: CommitId,
+pub(crate) const INDEX_BITS: u32 = 40;
+
+pub(crate) const INDEX_MAX: u64 = (1 << INDEX_BITS) - 1;
+
+/// How far `position` is from the first of its loss number. It is 0 only for a stream's first commit.
+pub fn within_loss(position: Position) -> u64 {
+    position & INDEX_MAX
 }
 
-impl Numbering {
-    /// `head`, with its position.
-    pub fn place_head(&self, head: Head) -> PlacedHead {
-        PlacedHead { stream: head.stream, position: self.position(head.index()), id: head.id }
-    }
-
-    /// `head`, as it was signed.
-    pub fn signed_head(&self, head: PlacedHead) -> Head {
-        Head { stream: head.stream, position: self.index(head.position).0, id: head.id }
-    }
+/// The loss number of the tenure that made the commit at `position`.
+pub fn loss_of(position: Position) -> u32 {
+    (position >> INDEX_BITS) as u32
 }
 
-impl Head {
-    /// What its field `position` holds.
-    pub fn index(&self) -> Index {
-        Index(self.position)
-    }
+/// The position of index 0 under the loss number of `position`.
+pub(crate) fn base_of(position: Position) -> Position {
+    position & !INDEX_MAX
 }
 
-impl Header {
-    /// What its field `position` holds.
-    pub fn index(&self) -> Index {
-        Index(self.position)
-    }
+pub(crate) fn ascending(ranges: &[Positions]) -> bool {
+    !ranges.is_empty()
+        && ranges.iter().all(|range| range.start < range.end)
+        && ranges.windows(2).all(|pair| pair[0].end <= pair[1].start)
 }

@@ -8,15 +8,20 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::decode_prefix;
 use crate::limits::{ADDRESS_BYTES_MAX, ADDRESSES_MAX, ENTRIES_MAX, HINTS_MAX};
+use crate::refusal::require;
 use crate::{
-    DecodeError, GroupId, Hash, Pass, PublicKey, SecretKey, StreamId, Tag, bounded, encode, hash,
+    Admission, DecodeError, GroupId, Hash, Pass, PassProof, PublicKey, Refusal, SecretKey,
+    StreamId, Tag, Time, bounded, encode, hash,
 };
 
 /// The versions of invite links, which outlive releases: the second and third each add one field at the
 /// end, and the fourth is a pass.
 const LINK_VERSIONS: [u8; 4] = [1, 2, 3, 4];
+
 const SCHEME: &str = "guildhall:";
+
 const CHECK_BYTES: usize = 4;
+
 const LINK_BYTES_MAX: usize = 64 << 10;
 
 /// Where a server was once said to be. In text: `KEY@host:port,host:port`.
@@ -218,5 +223,39 @@ impl InviteLink {
             && link.web.as_ref().is_none_or(|web| web.len() <= ADDRESS_BYTES_MAX)
             && link.invites.len() <= ENTRIES_MAX;
         fits.then_some(link).ok_or(LinkError::TooLarge)
+    }
+
+    /// A link that admits only `user`, once and `until` that time, and shows no secret. It asks
+    /// nobody, and ends with the invites that it is made from. `None` if this link is itself a pass.
+    pub fn pass_for(&self, user: PublicKey, until: Time) -> Option<Self> {
+        let prove = |(stream, invite): &(StreamId, SecretKey)| {
+            let it = Admission::sign(invite, (self.group, *stream, user), Some(until));
+            PassProof { stream: *stream, invite: it.invite, proof: it.proof }
+        };
+        let pass = Pass { user, until, proofs: self.invites.iter().map(prove).collect() };
+        self.pass.is_none().then(|| Self { invites: Vec::new(), pass: Some(pass), ..self.clone() })
+    }
+
+    /// Each of its streams, with the public half of the invite there.
+    pub fn doors(&self) -> Vec<(StreamId, PublicKey)> {
+        match &self.pass {
+            Some(pass) => pass.proofs.iter().map(|it| (it.stream, it.invite)).collect(),
+            None => self.invites.iter().map(|(stream, key)| (*stream, key.public())).collect(),
+        }
+    }
+
+    /// What lets `user` into each of its streams.
+    pub fn admissions(&self, user: PublicKey) -> Result<Vec<(StreamId, Admission)>, Refusal> {
+        let Some(Pass { user: named, until, proofs }) = &self.pass else {
+            let sign = |(stream, invite): &(StreamId, SecretKey)| {
+                (*stream, Admission::sign(invite, (self.group, *stream, user), None))
+            };
+            return Ok(self.invites.iter().map(sign).collect());
+        };
+        require(*named == user, Refusal::PassInvalid)?;
+        let given = |&PassProof { stream, invite, proof }| {
+            (stream, Admission { invite, proof, pass: Some(*until) })
+        };
+        Ok(proofs.iter().map(given).collect())
     }
 }

@@ -5,9 +5,9 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::index::base_of;
 use crate::limits::{JUMP_POSITIONS, JUMPS_MAX};
-use crate::positions::{base_of, within_loss};
-use crate::{Content, Position, Positions, Tenure, bounded};
+use crate::{Chain, Content, Position, Positions, Tenure, bounded, within_loss};
 
 /// A commit from which positions count on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,4 +92,42 @@ impl FromIterator<Jump> for Jumps {
 /// Whether a commit that would have the position `from` may jump `to` that one.
 pub(crate) fn is_jump(from: Position, to: Position) -> bool {
     base_of(from) == base_of(to) && JUMP_POSITIONS.contains(&to.saturating_sub(from))
+}
+
+impl Chain {
+    /// The tenure that commits `content` at `index` of a stream which has come to the tenure `reached`.
+    /// `None` if the chain lacks it, or if this is a loss slot that cannot be there.
+    pub(crate) fn tenure_of(
+        &self,
+        content: &Content,
+        reached: u32,
+        (index, jumps): (u64, &Jumps),
+    ) -> Option<&Tenure> {
+        let reached = self.tenure(reached)?;
+        let Content::Loss { tenure, first_lost, .. } = *content else { return Some(reached) };
+        let follows = |next: &&Tenure| next.copied.is_some() && next.number > reached.number;
+        self.tenure(tenure).filter(follows).filter(|_| first_lost == jumps.position(reached, index))
+    }
+}
+
+impl Content {
+    /// Its index, in a stream with these `jumps`.
+    pub fn cites(&self, jumps: &Jumps) -> Option<u64> {
+        Some(jumps.index_of(self.cited()?))
+    }
+
+    /// The ascending ranges of indexes whose messages this content purges. The fold has seen to it
+    /// that it names no position in a hole.
+    pub fn purged(&self, jumps: &Jumps) -> std::borrow::Cow<'_, [Positions]> {
+        let mut ranges = self.named();
+        if ranges.last().is_some_and(|last| jumps.index_of(last.end) != last.end) {
+            ranges.to_mut().iter_mut().for_each(|it| *it = jumps.indexes_of(it));
+        }
+        ranges
+    }
+
+    /// Their indexes, in a stream with these `jumps`.
+    pub fn singles(&self, jumps: &Jumps) -> Vec<u64> {
+        self.named_singly().into_iter().map(|position| jumps.index_of(position)).collect()
+    }
 }

@@ -3,6 +3,7 @@
 use std::str::FromStr;
 use std::sync::{Arc, LazyLock};
 
+use aws_lc_rs::aead::{AES_256_GCM_SIV, LessSafeKey, Nonce, UnboundKey};
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use curve25519_dalek::Scalar;
 use curve25519_dalek::constants::EIGHT_TORSION;
@@ -11,7 +12,7 @@ use rand_chacha::ChaCha12Rng;
 use rand_chacha::rand_core::SeedableRng;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Hash, ParseIdError, PublicKey, Signature, Tag, Tagged, binding, hash};
+use crate::{Hash, ParseIdError, PublicKey, Signature, Tag, Tagged, bound_key, hash};
 
 /// Keeps these signatures apart from any other use of a key, such as a TLS handshake.
 const PREFIX: &[u8; 10] = b"guildhall\0";
@@ -44,7 +45,7 @@ impl SecretKey {
     }
 
     pub(crate) fn from_scalar(scalar: Scalar) -> Self {
-        Self { seed: scalar.to_bytes(), public: binding::id_of(&scalar), pair: None }
+        Self { seed: scalar.to_bytes(), public: bound_key::id_of(&scalar), pair: None }
     }
 
     /// What a key's file holds.
@@ -66,7 +67,7 @@ impl SecretKey {
     pub fn sign_digest(&self, digest: &Hash) -> Signature {
         let Some(pair) = &self.pair else {
             let scalar = Scalar::from_bytes_mod_order(self.seed);
-            return binding::sign(&scalar, self.public, &message(digest));
+            return bound_key::sign(&scalar, self.public, &message(digest));
         };
         let signature = pair.sign(&message(digest));
         Signature(signature.as_ref().try_into().expect("a signature has 64 bytes"))
@@ -185,4 +186,10 @@ fn has_small_order(key: &PublicKey) -> bool {
         bytes
     }
     COORDINATES.contains(&without_sign(key.0))
+}
+
+/// GCM-SIV is safe with one nonce. Equal notes are then equal bytes, which a home keeps once.
+pub(crate) fn cipher(key: &SecretKey) -> (LessSafeKey, Nonce) {
+    let key = UnboundKey::new(&AES_256_GCM_SIV, &hash(Tag::SealingKey, key.seed()).0);
+    (LessSafeKey::new(key.expect("a hash has 32 bytes")), Nonce::assume_unique_for_key([0; 12]))
 }

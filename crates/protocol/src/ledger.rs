@@ -6,12 +6,14 @@ use std::sync::Arc;
 
 pub use self::unsettled::Move;
 use self::unsettled::Unsettled;
-use crate::channel::Citation;
-use crate::fold::Place;
+use crate::admission::is_within_pass;
+use crate::fold::{Citation, Place};
 use crate::map::MapValue;
+use crate::refusal::require;
 use crate::{
-    Authorship, Chain, Class, Content, Counter, Entry, EntryHashes, Facts, GroupId, Hash, Header,
-    LinkFault, Makers, Refusal, Roots, Slot, Slots, State, StreamId, Tagged, Time, Tip,
+    Admission, Authorship, Chain, Class, Content, Counter, Entry, EntryHashes, Facts, GroupId,
+    Hash, Header, LinkFault, Makers, Preview, PublicKey, Refusal, Roots, Slot, Slots, State,
+    StreamId, Tagged, Time, Tip,
 };
 
 /// A recorded slot is not what the fold makes of its entry.
@@ -197,7 +199,7 @@ impl Ledger {
         time: Time,
         cited: Option<Facts>,
     ) -> Result<(Slot, Header), Refusal> {
-        crate::fold::require(!entry.is_stripped(), Refusal::Misplaced)?;
+        require(!entry.is_stripped(), Refusal::Misplaced)?;
         let (time, basis) =
             (time.max(self.tip.time()), (chain, self.next_citation(group, &entry)?));
         let roots = self.fold(basis, self.end(), &entry, time, cited, Counter::Authority)?;
@@ -374,5 +376,47 @@ impl Ledger {
             false => (self.state.settings.digest(), self.state.settings.preview_root()),
         };
         Ok(Roots { citation: citation.map_or(0, |it| it.size), ..self.state.roots_with(settings) })
+    }
+
+    /// The preview of this group-wide stream, which ends with `head`, for a user whom an admission would
+    /// let in at `time`. Its signature holds.
+    pub fn preview(
+        &self,
+        head: Header,
+        visitor @ (_, admission): (PublicKey, Admission),
+        time: Time,
+    ) -> Result<Preview, Refusal> {
+        let (state, roots) = (self.state(), self.tip().roots());
+        require(admission.pass.is_none_or(|it| is_within_pass(time, it)), Refusal::PassInvalid)?;
+        state.check_admission(visitor, time, |refusal| refusal)?;
+        require(state.settings.rules.previewed, Refusal::NoPreview)?;
+        Ok(Preview {
+            header: head,
+            texts: state.settings.previewed_texts(),
+            members: roots.members,
+            inner: roots.inner_digest(),
+            extensions: roots.extensions,
+        })
+    }
+}
+
+impl State {
+    /// Holds a recorded commit to what earlier slots said of it, once it is folded. `purge` is the
+    /// one that it names, if it is stripped. Otherwise a copy could lack a name that must be served.
+    pub(crate) fn settle_names(
+        &mut self,
+        (entry, position): (&Entry, u64),
+        purge: Option<u64>,
+    ) -> Result<(), ReplayError> {
+        self.names.awaited.extend(purge.map(|purge| ((purge, position), ())));
+        while let Some(&((due, slot), ())) =
+            self.names.awaited.get_min().filter(|it| it.0.0 <= position)
+        {
+            self.names.awaited.remove(&(due, slot));
+            if self.has_text_at(slot) || matches!(entry.content, Content::Expire { .. }) {
+                return Err(ReplayError::Unjustified(slot));
+            }
+        }
+        Ok(())
     }
 }

@@ -4,24 +4,28 @@
 //! - What it adds up to: [`State`], by the fold. A [`Ledger`] pairs it with a stream's [`Tip`].
 //! - What is sent: [`Request`] and [`Frame`]. A frame is only a claim.
 //! - What a reader may believe: the types in [`verify`], which only its checks can make.
+//!
+//! Each of those rests only on what comes before it, and all on ids, keys and the encoding.
 
 mod admission;
 mod amendment;
 mod annex;
+mod ask;
 mod binding;
+mod bound_key;
 pub mod bounded;
-mod branches;
+mod card;
 mod certificate;
-mod certify;
 mod chain;
+mod change;
 mod channel;
 mod codec;
 mod contact;
+mod content;
 mod counts;
+mod cover;
 mod crowd;
 mod decoder;
-mod disputes;
-mod effects;
 mod ending;
 mod entrustment;
 mod entry;
@@ -31,13 +35,13 @@ mod extensions;
 mod fold;
 mod form;
 mod frame;
+mod head_path;
 mod ids;
 mod index;
 mod invite;
 mod jumps;
 mod keyring;
 mod keys;
-mod later;
 mod ledger;
 pub mod limits;
 mod loss;
@@ -45,22 +49,26 @@ mod makers;
 mod mandate;
 mod map;
 mod markers;
+mod marks;
 mod message;
 mod meters;
+mod modes;
 mod name_users;
 mod names;
-mod ordered;
 mod overload;
-mod overruling;
 mod owed;
 mod packing;
 mod parcel;
 mod past;
 mod phrase;
 mod placed;
+#[cfg(feature = "planted")]
+pub mod planted;
 mod policy;
 mod positions;
 mod preview;
+mod problem;
+mod record;
 mod refusal;
 mod request;
 mod residence;
@@ -68,65 +76,67 @@ mod roots;
 mod rows;
 mod rules;
 mod settings;
-mod settlement;
 mod sha256;
 mod skip;
 mod slot;
+mod standing;
 mod state;
+mod statement;
+mod submit;
 mod text;
 mod tick;
 mod ties;
-mod timeouts;
 mod tip;
 pub mod tree;
 mod turns;
+mod varint;
 mod vault;
 pub mod verify;
 mod vouch;
 mod wake_up;
 mod warrant;
 mod window;
+mod wire_version;
 
 pub use admission::{Admission, Pass, PassProof};
 pub use amendment::{Amendment, Provision, Provisions, STANDING_CHARTER_VERSION};
 pub use annex::Annex;
+pub use ask::{Ask, MapName, Nonce, Open, Operation, Secret, Want};
 pub use binding::{Binding, HomeProof};
-pub use branches::{Contest, Endorsement};
+pub use card::Card;
 pub use certificate::{ByUser, Certificate, Cosignature, Keys, Signer, recovery_id};
-pub use chain::{
-    Card, Chain, ChainError, ChainPart, Charter, Genesis, Handoff, Order, OwnerChange,
-    RECORD_VERSION, Record, Succession, Tenure,
-};
-pub use channel::{Channel, ChannelChange, Channels, Modes, Subject, Superseded};
+pub use chain::{Chain, ChainError, Contest, LOSS_LEAD_MAX, Tenure};
+pub use change::{ChannelChange, Closing, Policy, Rule, Setting};
+pub use channel::{Channel, Channels};
 pub use codec::{
     DecodeError, FORMAT_1, FORMAT_2, FORMAT_3, FORMAT_4, FORMAT_VERSION, Tag, Tagged, decode,
     encode, encode_into, hash,
 };
 pub use contact::Contact;
+pub use content::{Class, Content};
 pub use counts::Counts;
+pub use cover::{Cover, Naming};
 pub use crowd::{Crowd, Mark};
 pub use ending::Ending;
 pub use entrustment::Entrustment;
-pub use entry::{Addressed, Class, Content, Entry, EntryHashes, Positions, Salt};
+pub use entry::{Addressed, Entry, EntryHashes};
 pub use evidence::{Evidence, EvidenceError, Finding, Precedents};
-pub use excerpt::HeadPath;
 pub use extensions::{Extension, Extensions, ShortExtension};
-pub use fold::Facts;
 pub use frame::{
-    Attestation, BelowFloor, ClockFault, Frame, HandoffOutcome, Head, HeadProof, Inclusion,
-    Listing, Offer, Page, Problem, Span, Statement, Status, Step, StreamSnapshot, TailFrame,
-    Verdict,
+    BelowFloor, Frame, HeadProof, Inclusion, Listing, Page, Span, Status, Step, StreamSnapshot,
+    TailFrame,
 };
+pub use head_path::HeadPath;
 pub use ids::{
-    CommitId, GroupId, Hash, ParseIdError, PublicKey, RecoveryId, Signature, StreamId, Time,
+    CommitId, GroupId, Hash, ParseIdError, PublicKey, RecoveryId, Salt, Signature, StreamId, Time,
 };
-pub use index::{Index, PlacedHead, Position};
+pub use index::{Index, Position, Positions, loss_of, within_loss};
 pub use invite::{Hint, InviteLink, LinkError};
 pub use jumps::{Jump, Jumps};
 pub use keyring::{KeyError, Keyring};
 pub use keys::{Claim, SecretKey, Signed};
 pub use ledger::{Ledger, Move, Refold, ReplayError};
-pub use loss::{LOSS_LEAD_MAX, Loss, LossOrder, NewOwner};
+pub use loss::{CarriedBranch, Loss, LossOrder, NewOwner, Overruling, Settlement};
 pub use makers::Makers;
 pub use mandate::{Mandate, Terms};
 #[cfg(feature = "planted")]
@@ -136,45 +146,49 @@ pub use map::{
 };
 pub use markers::{Markers, SealedMarkers};
 pub use message::{
-    Additions, Mismatch, WIRE_VERSION, decode_message, decode_versioned, decode_weighed,
-    decode_with_additions, encode_versioned,
+    Additions, decode_message, decode_versioned, decode_weighed, decode_with_additions,
+    encode_versioned,
 };
 pub use meters::{Counter, Meter, MeterRows, Meters};
+pub use modes::{Modes, TailMode};
 pub use name_users::NameUser;
 pub use names::Names;
-pub use ordered::SealedSignatures;
 pub use overload::Overload;
-pub use overruling::Overruling;
 pub use owed::Owed;
-pub use packing::{pack_number, unpack_number};
 pub use parcel::{Delivery, Parcel};
 pub use past::Past;
 pub use phrase::{Phrase, PhraseError};
-pub use placed::{Indexed, Placed};
+pub use placed::{Indexed, Placed, PlacedHead};
 pub use policy::{Block, Blocked, Quota};
-pub use positions::{Numbering, loss_of, within_loss};
+pub use positions::Numbering;
 pub use preview::Preview;
+pub use problem::Problem;
+pub use record::{
+    ChainPart, Charter, Genesis, Handoff, Order, OwnerChange, RECORD_VERSION, Record, Succession,
+};
 pub use refusal::Refusal;
 pub use request::{
-    Ask, CopyChoice, Lookup, MapName, Nonce, Open, Operation, Registration, Relayed, Reopen,
-    Request, Secret, Submit, TailMode, Want,
+    Attestation, CopyChoice, Endorsement, Lookup, Registration, Relayed, Reopen, Request,
 };
 pub use residence::{KeyChange, KeyHead, Residence};
 pub use roots::{RootChange, Roots};
 pub use rows::{Gate, Invite, InviteTerms, Member, Origin, Profile, Role};
-pub use rules::{Rule, Rules};
-pub use settings::{Closing, Policy, Setting, Settings};
-pub use settlement::{CarriedBranch, Settlement};
+pub use rules::Rules;
+pub use settings::Settings;
 pub use skip::{Last, Skip, Skips};
-pub use slot::{Authorship, Header, Slot, Slots};
+pub use slot::{Authorship, Facts, Head, Header, Slot, Slots};
+pub use standing::{Subject, Superseded};
 pub use state::State;
-pub use text::{Cover, Naming};
+pub use statement::{ClockFault, HandoffOutcome, Offer, Statement, Verdict};
+pub use submit::{SealedSignatures, Submit};
 pub use tick::Tick;
 pub use ties::{InviteTag, invite_tag};
 pub use tip::{LinkFault, Opening, Tip};
 pub use turns::{NO_TURN, Turns};
+pub use varint::{pack_number, unpack_number};
 pub use vault::{Deposit, Gap, Note, Recall, Relisting, Sealed, Unregistration, Vault};
 pub use vouch::{Staple, Staples, Vouch, VouchTree, Wanted};
 pub use wake_up::{WakeUp, Watch};
 pub use warrant::{Due, Grantor, Right, Source, Warrants};
 pub use window::Window;
+pub use wire_version::{Mismatch, WIRE_VERSION};

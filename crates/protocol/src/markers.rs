@@ -8,13 +8,16 @@ use aws_lc_rs::aead::Aad;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::vault::cipher;
+use crate::keys::cipher;
 use crate::{SecretKey, StreamId, Time, decode, encode};
 
 /// How many a home keeps, and how many a device does for one group. The latest stay.
 const SHARED_MAX: usize = 200;
+
 const KEPT_MAX: usize = 2048;
+
 const ROW_BYTES: usize = 20;
+
 /// With the cipher's tag. It is the same for any number of markers, so it shows no circle.
 pub(crate) const SEALED_BYTES: usize = SHARED_MAX * ROW_BYTES + 16;
 

@@ -6,64 +6,20 @@
 //! [critical](crate::Extension::is_critical). They lie outside the value, so no signature or
 //! hash covers them, and a relay may drop them.
 
-use std::fmt;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{decode_prefix, is_later_kind};
 use crate::extensions::is_critical;
 use crate::limits::PROOF_TOKENS_MAX;
-use crate::{DecodeError, Member, Problem, Token, encode};
-
-/// The version of requests and frames, among clients, servers and replicas. Later releases keep it,
-/// and grow by additions, [extensions](crate::Extensions) and new kinds of request.
-pub const WIRE_VERSION: u8 = 6;
+use crate::{DecodeError, Member, Mismatch, Token, WIRE_VERSION, encode};
 
 /// The lists of a request may take this many times its size in memory, and this much more, which
 /// holds one statement's verdicts. No list that an honest caller sends comes near either.
 const REQUEST_GROWTH_MAX: (usize, usize) = (8, 128 << 10);
+
 /// The same for a frame, which may hold a listing's whole proof.
 const FRAME_GROWTH_MAX: (usize, usize) = (1, PROOF_TOKENS_MAX * size_of::<Token<Member>>());
-
-/// A call between releases that speak different wire versions.
-///
-/// Every release answers it with a [`Problem::BadRequest`] that begins with the same sentence.
-/// Neither that frame's encoding nor the sentence may ever change.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Mismatch {
-    /// The version of the request.
-    pub caller: u8,
-    /// The version of the server that got it.
-    pub called: u8,
-}
-
-const SENTENCE: [&str; 2] = ["format version ", " is not supported; this release speaks version "];
-
-impl Mismatch {
-    /// Whether this release can read a request of `version`.
-    pub fn check(version: u8) -> Result<(), Self> {
-        let mismatch = Self { caller: version, called: WIRE_VERSION };
-        if version == WIRE_VERSION { Ok(()) } else { Err(mismatch) }
-    }
-
-    /// The mismatch that `problem` reports, if it reports one.
-    pub fn reported_by(problem: &Problem) -> Option<Self> {
-        let Problem::BadRequest(text) = problem else { return None };
-        let (caller, rest) = text.strip_prefix(SENTENCE[0])?.split_once(SENTENCE[1])?;
-        let called = rest.split(';').next()?;
-        let mismatch = Self { caller: caller.parse().ok()?, called: called.parse().ok()? };
-        (mismatch.caller != mismatch.called).then_some(mismatch)
-    }
-}
-
-impl fmt::Display for Mismatch {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (Self { caller, called }, [start, middle]) = (self, SENTENCE);
-        let older = if caller < called { "your program" } else { "the server" };
-        write!(formatter, "{start}{caller}{middle}{called}; {older} needs an upgrade")
-    }
-}
 
 /// The body of a call: [`WIRE_VERSION`], then `request`.
 pub fn encode_versioned<T: Serialize>(request: &T) -> Bytes {

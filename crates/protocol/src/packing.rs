@@ -4,31 +4,8 @@ use std::sync::{LazyLock, OnceLock};
 
 use crate::{
     Cover, Extensions, Gate, Hash, Invite, Keys, MapValue, Member, Naming, Origin, Profile,
-    PublicKey, RecoveryId, Role, Time, decode, encode, encode_into,
+    PublicKey, RecoveryId, Role, Time, decode, encode, encode_into, pack_number, unpack_number,
 };
-
-/// Appends seven bits to a byte, the lowest first.
-pub fn pack_number(bytes: &mut Vec<u8>, mut number: u64) {
-    while number >= 0x80 {
-        bytes.push(number as u8 | 0x80);
-        number >>= 7;
-    }
-    bytes.push(number as u8);
-}
-
-/// Takes what [`pack_number`] has written off the start of `bytes`.
-#[inline]
-pub fn unpack_number(bytes: &mut &[u8]) -> u64 {
-    let (mut number, mut shift) = (0, 0);
-    while let Some(&byte) = bytes.split_off_first() {
-        number |= u64::from(byte & 0x7f) << shift;
-        if byte < 0x80 {
-            break;
-        }
-        shift += 7;
-    }
-    number
-}
 
 fn take<const SIZE: usize>(bytes: &mut &[u8]) -> [u8; SIZE] {
     let (first, rest) = bytes.split_first_chunk().expect("it was packed so");
@@ -40,7 +17,9 @@ fn take<const SIZE: usize>(bytes: &mut &[u8]) -> [u8; SIZE] {
 /// A home that finds none is written out in each row.
 static HOMES: LazyLock<Box<[OnceLock<PublicKey>]>> =
     LazyLock::new(|| (0..HOME_PLACES).map(|_| OnceLock::new()).collect());
+
 const HOME_PLACES: u16 = 1 << 13;
+
 const HOME_TRIES: u16 = 8;
 
 fn place_of(home: PublicKey) -> Option<u16> {
@@ -51,15 +30,25 @@ fn place_of(home: PublicKey) -> Option<u16> {
 
 // Which parts a row has. The first seven, which are common, take one byte.
 const OWN_FLOOR: u64 = 1;
+
 const HOME_PLACE: u64 = 1 << 1;
+
 const HOME_KEY: u64 = 1 << 2;
+
 const SALT: u64 = 1 << 3;
+
 const RENAMED: u64 = 1 << 4;
+
 const RECOVERY: u64 = 1 << 5;
+
 const KEY_NUMBER: u64 = 1 << 6;
+
 const STRIPPED: u64 = 1 << 7;
+
 const DEMOTED: u64 = 1 << 8;
+
 const EXTENDED: u64 = 1 << 9;
+
 const ROLE_SHIFT: u32 = 10;
 
 impl Member {
@@ -163,6 +152,29 @@ impl MapValue for Invite {
 fn unpack_extensions(bytes: &[u8]) -> Extensions {
     if bytes.is_empty() { Extensions::NONE } else { decode(bytes).expect("it was packed so") }
 }
+
+/// The order of succession: by role, and in one role the earliest first.
+impl MapValue for Member {
+    fn rank(&self) -> u64 {
+        // No stream gets that far.
+        const POSITIONS: u64 = 1 << 62;
+        self.role as u64 * POSITIONS + (POSITIONS - 1).saturating_sub(self.joined)
+    }
+
+    fn strip(&mut self) {
+        self.naming.iter_mut().for_each(|it| it.cover.strip(&mut self.profile.name));
+    }
+
+    fn pack(&self, bytes: &mut Vec<u8>) {
+        self.pack_into(bytes);
+    }
+
+    fn unpack(bytes: &[u8]) -> Self {
+        Self::unpack_from(bytes)
+    }
+}
+
+impl MapValue for Origin {}
 
 #[cfg(test)]
 mod tests {

@@ -4,7 +4,7 @@ use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Head, Index, Invite, Member, MerkleMap, Numbering};
+use crate::{CommitId, Head, Index, Invite, Member, MerkleMap, Numbering, Position, StreamId};
 
 /// A `T` that names each commit by its position. Only [`Numbering::place`] makes one from indexes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +39,16 @@ impl Numbering {
             value.renumber(self);
         }
         Placed(value)
+    }
+
+    /// `head`, with its position.
+    pub fn place_head(&self, head: Head) -> PlacedHead {
+        PlacedHead { stream: head.stream, position: self.position(head.index()), id: head.id }
+    }
+
+    /// `head`, as it was signed.
+    pub fn signed_head(&self, head: PlacedHead) -> Head {
+        Head { stream: head.stream, position: self.index(head.position).0, id: head.id }
     }
 }
 
@@ -93,4 +103,13 @@ impl Indexed for MerkleMap<Member> {
     fn renumber(&mut self, numbering: &Numbering) {
         *self = self.iter().map(|(user, row)| (user, numbering.place(row).0)).collect();
     }
+}
+
+/// A [`Head`] as an application is given it.
+#[allow(missing_docs)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlacedHead {
+    pub stream: StreamId,
+    pub position: Position,
+    pub id: CommitId,
 }

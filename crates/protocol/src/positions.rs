@@ -7,33 +7,11 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::index::{INDEX_MAX, base_of};
 use crate::jumps::is_jump;
-use crate::{Index, Jump, Jumps, Position, Positions, Settings, Tenure, Window};
-
-const INDEX_BITS: u32 = 40;
-const INDEX_MAX: u64 = (1 << INDEX_BITS) - 1;
-
-/// How far `position` is from the first of its loss number. It is 0 only for a stream's first commit.
-pub fn within_loss(position: Position) -> u64 {
-    position & INDEX_MAX
-}
-
-/// The loss number of the tenure that made the commit at `position`.
-pub fn loss_of(position: Position) -> u32 {
-    (position >> INDEX_BITS) as u32
-}
-
-/// The position of index 0 under the loss number of `position`.
-pub(crate) fn base_of(position: Position) -> Position {
-    position & !INDEX_MAX
-}
-
-impl Tenure {
-    /// That of a stream which it begins. All its commits are at or above it, and below the next loss's.
-    pub fn first_position(&self) -> Position {
-        u64::from(self.loss) << INDEX_BITS
-    }
-}
+use crate::{
+    Content, Index, Jump, Jumps, Position, Positions, Settings, Tenure, Window, within_loss,
+};
 
 /// Which position each index of one stream has. The default is that of a stream with no loss or jump.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,9 +59,9 @@ impl Numbering {
         &self.jumps
     }
 
-    /// Follows a later commit under the same loss number. No reader is spared a jump.
-    pub fn follow(&mut self, commit: &crate::verify::Commit) {
-        commit.entry().inspect(|entry| self.jumps.note(&entry.content, commit.index().0));
+    /// See [`Jumps::note`].
+    pub(crate) fn note(&mut self, content: &Content, index: u64) {
+        self.jumps.note(content, index);
     }
 
     /// Whether it is `earlier`, but for any later jumps.
@@ -211,6 +189,7 @@ impl Numbering {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::index::INDEX_BITS;
     use crate::limits::JUMP_POSITIONS;
 
     const ONE: u64 = 1 << INDEX_BITS;

@@ -2,6 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Time;
+use crate::limits::*;
+
 /// A no, signed by the authority. The request changed nothing. See [`Refusal::is_final`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
@@ -134,5 +137,17 @@ impl Refusal {
             Self::Later(it) => !it.is_critical(),
             _ => true,
         }
+    }
+}
+
+pub(crate) fn require(condition: bool, refusal: Refusal) -> Result<(), Refusal> {
+    if condition { Ok(()) } else { Err(refusal) }
+}
+
+pub(crate) fn check_deadline(deadline: Time, now: Time) -> Result<(), Refusal> {
+    match deadline.checked_sub(now) {
+        None => Err(Refusal::DeadlinePassed),
+        Some(left) if left > DEADLINE_S_MAX => Err(Refusal::DeadlineTooFar),
+        Some(_) => Ok(()),
     }
 }

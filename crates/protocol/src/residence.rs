@@ -3,10 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Block, Blocked, Certificate, Claim, Hash, Hint, Problem, PublicKey, SecretKey, Signature, Tag,
-    hash,
-};
+use crate::{Certificate, Claim, Hash, Hint, PublicKey, SecretKey, Signature, Tag, hash};
 
 /// A recovery key's word on which server, if any, is its user's home.
 #[allow(missing_docs)]
@@ -96,12 +93,5 @@ impl KeyChange {
     /// The sum of these tells two sets of changes apart.
     pub fn digest(&self) -> u64 {
         u64::from_le_bytes(hash(Tag::Server, &("key change", self)).0.as_chunks().0[0])
-    }
-}
-
-impl Problem {
-    /// The answer to a key that the server knows to be replaced, in a group that does not.
-    pub fn replaced_key() -> Self {
-        Self::Blocked(Block { what: Blocked::Key, reason: String::new() })
     }
 }

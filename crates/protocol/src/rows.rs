@@ -125,6 +125,20 @@ impl Member {
             extensions,
         }
     }
+
+    /// What a purge of the commit that named them does.
+    pub fn clear_name(&mut self) {
+        (self.profile.name, self.naming) = (String::new(), None);
+    }
+
+    /// Whether the name is missing. No row that a reader is shown is so.
+    pub fn is_stripped(&self) -> bool {
+        self.naming.is_some_and(|it| it.cover.is_stripped())
+    }
+
+    pub(crate) fn has_first_key(&self) -> bool {
+        self.keys.number == 0
+    }
 }
 
 /// What a moderator sets when they make an invite.

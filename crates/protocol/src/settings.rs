@@ -9,38 +9,9 @@ use crate::ending::{Ending, extended};
 use crate::limits::{CHAIN_RECORDS_MAX, KEYS_BYTES_MAX, KEYS_MAX};
 use crate::rules::RulesIn3;
 use crate::{
-    Content, Entry, Extensions, FORMAT_1, FORMAT_2, FORMAT_3, FORMAT_4, Jumps, Naming, PublicKey,
-    Rule, Rules, Time,
+    Closing, Content, Cover, Entry, Extensions, FORMAT_1, FORMAT_2, FORMAT_3, FORMAT_4, Hash,
+    Jumps, Naming, Policy, Positions, Rules, Setting, Tag, Tagged, hash,
 };
-
-/// How much history a new member may read.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Policy {
-    /// From their own join.
-    #[default]
-    SinceJoin,
-    /// From the commit that began the present unbroken run of this policy.
-    Full,
-}
-
-/// A change to one of a stream's [`Settings`].
-#[allow(missing_docs)]
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Setting {
-    Name(String),
-    Topic(String),
-    History(Policy),
-    RetentionS(Option<u32>),
-    KeysOpen(bool),
-    /// Sets an application key, or removes it.
-    Key {
-        name: String,
-        value: Option<Bytes>,
-    },
-    Rule(Rule),
-    /// Of a later release. Sets that field of [`Settings::extensions`].
-    Later(crate::Extension),
-}
 
 /// The small part of a stream's state, which is always sent whole.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,15 +50,6 @@ pub struct Settings {
     /// What later releases add.
     #[serde(default)]
     pub extensions: Extensions,
-}
-
-/// How a circle came to be empty.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Closing {
-    /// Its last member.
-    pub user: PublicKey,
-    /// When they went.
-    pub time: Time,
 }
 
 /// The settings before position 0, which are the same in every format.
@@ -310,6 +272,85 @@ impl Settings {
             extensions,
         }
     }
+
+    fn texts_mut(&mut self) -> [(&mut String, &mut Option<Naming>); 2] {
+        let [name, topic] = &mut self.namings;
+        [(&mut self.name, name), (&mut self.topic, topic)]
+    }
+
+    /// Whether the name or the topic is missing. No settings that a reader is shown are so.
+    pub fn is_stripped(&self) -> bool {
+        self.namings.iter().flatten().any(|it| it.cover.is_stripped())
+    }
+
+    /// Whether the name or the topic was set at `position`.
+    pub fn is_named_at(&self, position: u64) -> bool {
+        self.namings.iter().flatten().any(|it| it.position == position)
+    }
+
+    /// Takes out what was set at `position`. Their hash stays the same.
+    pub(crate) fn strip_at(&mut self, position: u64) {
+        for (text, naming) in self.texts_mut() {
+            let set_there = naming.as_mut().filter(|it| it.position == position);
+            set_there.into_iter().for_each(|it| it.cover.strip(text));
+        }
+    }
+
+    /// These settings after a purge, if it takes their name or their topic.
+    pub(crate) fn purged_by(&self, purge: &Content) -> Option<Self> {
+        let singles = purge.singles(&self.jumps);
+        singles.iter().find(|position| self.is_named_at(**position))?;
+        let mut settings = self.clone();
+        for (text, naming) in settings.texts_mut() {
+            if naming.take_if(|it| singles.contains(&it.position)).is_some() {
+                *text = String::new();
+            }
+        }
+        Some(settings)
+    }
+
+    /// Whether `index` follows one of their loss slots, and ascending `ranges` lie before that. Other lists
+    /// may come between, if the stream has room for them to be full before the first range.
+    pub fn admit_missing(&self, ranges: &[Positions], index: u64) -> bool {
+        let Some((first, last)) = ranges.first().zip(ranges.last()) else { return false };
+        let lists = self.jumps.index_of(first.start) / crate::limits::MISSING_RANGES_MAX as u64;
+        let follows = |slot: u64| slot < index && index - slot - 1 <= lists;
+        self.losses.iter().any(|lost| last.end <= *lost && follows(self.jumps.index_of(*lost)))
+    }
+
+    pub(crate) fn previewed_texts(&self) -> [(String, Option<Cover>); 2] {
+        let [name, topic] = self.namings.map(|it| it.map(|it| it.cover));
+        [(self.name.clone(), name), (self.topic.clone(), topic)]
+    }
+
+    /// See [`crate::Roots::preview`].
+    pub fn preview_root(&self) -> Hash {
+        if self.rules.previewed { preview_digest(self.previewed_texts()) } else { Hash::ZERO }
+    }
+}
+
+impl Tagged for Settings {
+    const TAG: Tag = Tag::Settings;
+
+    fn digest(&self) -> Hash {
+        // A copy of all but the keys, which may be many.
+        let (name, topic, losses) = (self.name.clone(), self.topic.clone(), self.losses.clone());
+        let (keys, extensions, jumps) =
+            (<_>::default(), self.extensions.clone(), self.jumps.clone());
+        let mut stripped = Self { name, topic, losses, jumps, keys, extensions, ..*self };
+        for (text, naming) in stripped.texts_mut() {
+            naming.iter_mut().for_each(|it| it.cover.strip(text));
+        }
+        hash(Self::TAG, &stripped.with_keys_of(self))
+    }
+}
+
+/// Like the settings, the texts are hashed in their stripped form.
+pub(crate) fn preview_digest(mut texts: [(String, Option<Cover>); 2]) -> Hash {
+    for (text, cover) in &mut texts {
+        cover.iter_mut().for_each(|cover| cover.strip(text));
+    }
+    hash(Tag::Preview, &texts)
 }
 
 #[cfg(test)]

@@ -4,13 +4,11 @@
 //! the count that the reader had before the skip, none was skipped. Purges are also
 //! [counted](crate::Counts) apart, so a page that goes backwards can pass those too.
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::slot::{pack, packed};
-use crate::{
-    CommitId, Hash, Header, Positions, RootChange, Slot, Slots, Span, TailMode, bounded, decode,
-};
+use crate::{CommitId, Hash, Header, Positions, RootChange, Slot, TailMode, bounded, decode};
 
 /// No range of a stream takes more subtrees to [cover](crate::tree::cover).
 const SUBTREES_MAX: usize = 106;
@@ -40,7 +38,7 @@ pub enum Last {
     Header(Box<Header>),
 }
 
-/// A page's skips, ascending, and packed as [`Slots`] are. Servers pass them on without decoding them.
+/// A page's skips, ascending, and packed as [`crate::Slots`] are. Servers pass them on without decoding them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Skips(pub Bytes);
 
@@ -67,23 +65,6 @@ impl<'a> FromIterator<&'a Skip> for Skips {
         let mut bytes = Vec::new();
         skips.into_iter().for_each(|skip| pack(&mut bytes, skip));
         Self(bytes.into())
-    }
-}
-
-impl Span {
-    /// Its slots, cut at each of `skips`, with the skip that follows each run but the last.
-    pub(crate) fn runs(
-        &self,
-        skips: &Skips,
-    ) -> impl Iterator<Item = Result<(Slots, Option<Skip>), crate::DecodeError>> {
-        let (mut rest, mut position) = (self.slots.clone(), self.opening.position);
-        skips.iter().map(Some).chain([None]).map(move |skip| {
-            let Some(skip) = skip.transpose()? else { return Ok((rest.clone(), None)) };
-            let run = rest.slice(0, skip.positions.start.saturating_sub(position));
-            rest.0.advance(run.0.len());
-            position = skip.positions.end;
-            Ok((run, Some(skip)))
-        })
     }
 }
 

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{decode_prefix, encode_into, hash_parts};
 use crate::{
-    Annex, Class, CommitId, DecodeError, Entry, FORMAT_3, Facts, GroupId, Hash, Head, Keys,
-    PublicKey, RootChange, StreamId, Tag, Tagged, Time, decode,
+    Annex, Class, CommitId, DecodeError, Entry, FORMAT_3, GroupId, Hash, Index, Keys, PublicKey,
+    RootChange, StreamId, Tag, Tagged, Time, decode,
 };
 
 /// What cannot be recomputed of one position.
@@ -255,20 +255,30 @@ impl Slot {
 
 /// Variants of [`Slot`].
 const WITHHELD: u8 = 1;
+
 const STRIPPED: u8 = 2;
+
 const WITHHELD_CHANGING: u8 = 3;
+
 /// After the slot's variant and time.
 const ENTRY_OFFSET: usize = 1 + 4;
+
 /// After the entry's version.
 const AUTHOR_OFFSET: usize = ENTRY_OFFSET + 1;
+
 /// After the author, the salt and the deadline.
 const CONTENT_OFFSET: usize = AUTHOR_OFFSET + 32 + 16 + 4;
+
 /// The encoding of the default [`Annex`].
 const EMPTY_ANNEX: [u8; 3] = [0; 3];
+
 /// Variants of [`crate::Content`].
 const MESSAGE: u8 = 0;
+
 const JOIN: u8 = 2;
+
 const PURGE: u8 = 14;
+
 const EXPIRE: u8 = 17;
 
 #[inline]
@@ -445,5 +455,49 @@ impl Header {
     /// The tenure of the commit after this one.
     pub fn next_tenure(&self) -> u32 {
         self.tenure.saturating_add(u32::from(self.class == Class::Seal))
+    }
+
+    /// What its field `position` holds.
+    pub fn index(&self) -> Index {
+        Index(self.position)
+    }
+}
+
+/// What stays known of a slot after a purge. See [`crate::Content::cites`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Facts {
+    /// The slot's class.
+    pub class: Class,
+    /// Its time.
+    pub time: Time,
+    /// Its author hash.
+    pub author: Hash,
+}
+
+impl Facts {
+    /// For a recent purge that the authority counts as if it were old, since it hits a senior.
+    pub fn weighed(self) -> Self {
+        Self { time: 0, ..self }
+    }
+
+    /// See [`Self::weighed`].
+    pub fn is_weighed(self) -> bool {
+        self.time == 0
+    }
+}
+
+/// A stream's commit at one position.
+#[allow(missing_docs)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Head {
+    pub stream: StreamId,
+    pub position: u64,
+    pub id: CommitId,
+}
+
+impl Head {
+    /// What its field `position` holds.
+    pub fn index(&self) -> Index {
+        Index(self.position)
     }
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Channels, FORMAT_1, Hash, Invite, Makers, Member, MerkleMap, Names, PublicKey, Roots, Settings,
-    Tagged, Time, Turns,
+    Channels, FORMAT_1, Hash, Invite, Keys, Makers, MapValue, Member, MerkleMap, Names, PublicKey,
+    Role, Roots, Settings, Tagged, Time, Turns,
 };
 
 /// A stream's whole state. Cloning it is cheap, and the clone never changes.
@@ -105,5 +105,33 @@ impl State {
             timeouts: self.timeouts.root(),
             preview,
         }
+    }
+
+    pub(crate) fn role(&self, user: &PublicKey) -> Option<Role> {
+        self.roster.get(user).map(|member| member.role)
+    }
+
+    /// All that is kept. A row lacks the recovery key of one who came back under their first key alone.
+    pub fn keys(&self, user: &PublicKey) -> Keys {
+        let shown = self.roster.get(user).map(|it| it.keys).filter(|it| it.recovery.is_some());
+        shown.or_else(|| Some(self.turns.get(user)?.keys)).unwrap_or_default()
+    }
+
+    /// The [turn](Turns) that `user` has.
+    pub fn turn(&self, user: &PublicKey) -> u32 {
+        let past = self.turns.get(user).map_or(0, |turns| turns.past);
+        past + u32::from(self.roster.contains(user))
+    }
+
+    /// When the timeout of `user` ends or has ended, or else 0.
+    pub(crate) fn timeout(&self, user: &PublicKey) -> Time {
+        self.timeouts.get(user).unwrap_or(0)
+    }
+}
+
+/// The end of a timeout. The earliest ranks highest.
+impl MapValue for Time {
+    fn rank(&self) -> u64 {
+        (!self).into()
     }
 }

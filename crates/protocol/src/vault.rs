@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
+use aws_lc_rs::aead::Aad;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::tagged;
 use crate::ending::extended;
+use crate::keys::cipher;
 use crate::limits::{NOTE_BYTES_MAX, VAULT_HOMES_MAX, VAULT_NOTES_MAX};
 use crate::markers::SEALED_BYTES;
 use crate::{
@@ -37,12 +38,6 @@ pub struct Sealed {
     pub number: Option<u32>,
     /// The ciphertext and its tag.
     pub bytes: Bytes,
-}
-
-/// GCM-SIV is safe with one nonce. Equal notes are then equal bytes, which a home keeps once.
-pub(crate) fn cipher(key: &SecretKey) -> (LessSafeKey, Nonce) {
-    let key = UnboundKey::new(&AES_256_GCM_SIV, &hash(Tag::SealingKey, key.seed()).0);
-    (LessSafeKey::new(key.expect("a hash has 32 bytes")), Nonce::assume_unique_for_key([0; 12]))
 }
 
 impl Note {
@@ -285,4 +280,5 @@ pub struct Unregistration {
 }
 
 tagged!(Deposit => Deposit, Recall => Recall, Unregistration => Unregistration);
+
 tagged!(Relisting => Relisting);

@@ -13,28 +13,12 @@ use serde::{Deserialize, Serialize};
 
 pub use self::selection::{Grantor, Source, Warrants};
 use crate::limits::DEADLINE_S_MAX;
+use crate::marks::mark;
+use crate::marks::marked;
 use crate::{
     Chain, Charter, Content, Entry, GroupId, Member, Policy, PublicKey, Role, Salt, Setting, Slots,
     StreamId,
 };
-
-/// Ends the salt of a charter or the id of a circle, and is followed by the first policy. Both are
-/// out of an authority's hands, so it cannot say of such a stream that its creation is too old to show.
-const MARK: [u8; 3] = *b"gh3";
-
-pub(crate) fn mark(bytes: &mut [u8], policy: Policy) {
-    let [a, b, c] = MARK;
-    *bytes.last_chunk_mut().expect("salts and ids are longer") = [a, b, c, policy as u8];
-}
-
-fn marked(bytes: &[u8]) -> Option<Policy> {
-    let is_marked = |policy: &Policy| {
-        bytes
-            .split_last()
-            .is_some_and(|(last, rest)| *last == *policy as u8 && rest.ends_with(&MARK))
-    };
-    [Policy::SinceJoin, Policy::Full].into_iter().find(is_marked)
-}
 
 impl Charter {
     /// Makes `salt` say that the group will be created with this policy.
@@ -75,30 +59,7 @@ pub enum Right {
     Gone(PublicKey),
 }
 
-impl Content {
-    /// Whether it gives a floor to whoever joins after it. Its entry says [when](Entry::earliest).
-    pub fn tightens_history(&self) -> bool {
-        matches!(self, Self::Set(Setting::History(Policy::SinceJoin)))
-    }
-}
-
 impl Entry {
-    /// The lowest index that it can have. From format 3 on, one that
-    /// [tightens history](Content::tightens_history) ends its salt with the size of the stream as
-    /// its author found it.
-    pub fn earliest(&self) -> u64 {
-        let is_placed = self.version >= crate::FORMAT_3 && self.content.tightens_history();
-        self.salt.last_chunk().filter(|_| is_placed).map_or(0, |end| u64::from_le_bytes(*end))
-    }
-
-    /// Sets [`Self::earliest`], if it has one. It must then be signed.
-    pub fn not_before(mut self, index: u64) -> Self {
-        if self.version >= crate::FORMAT_3 && self.content.tightens_history() {
-            *self.salt.last_chunk_mut().expect("a salt is longer") = index.to_le_bytes();
-        }
-        self
-    }
-
     /// Whether it gives floors, and can have been committed before `member` joined. The times
     /// count too, or the authority could show them a past in which their join came later.
     pub(crate) fn floors(&self, member: &Member) -> bool {

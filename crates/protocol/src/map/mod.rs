@@ -54,7 +54,6 @@ pub trait MapValue: Clone + Serialize + DeserializeOwned {
 }
 
 impl MapValue for u64 {}
-impl MapValue for crate::Origin {}
 
 #[cfg(feature = "planted")]
 thread_local! {

@@ -4,7 +4,7 @@ use std::marker::PhantomData;
 use std::ops::Range;
 
 use super::{MapValue, bits, branch_hash, hash_path, leaf_hash};
-use crate::packing::{pack_number, unpack_number};
+use crate::varint::{pack_number, unpack_number};
 use crate::{Hash, PublicKey};
 
 /// The key, the length of the packed value, and that value.

@@ -3,13 +3,20 @@
 use std::borrow::Cow;
 
 use super::{Lie, Verifier, ensure};
-use crate::fold::ascending;
+use crate::index::ascending;
 use crate::limits::PAGE_SLOTS_MAX;
 use crate::{
     Claim, Class, CommitId, Content, Counts, Entry, FORMAT_1, FORMAT_VERSION, Hash, Header, Index,
-    Jumps, Last, Page, PublicKey, Settings, Skip, Skips, Slot, Slots, Span, StreamId, TailMode,
-    Tenure, Tip, Window, decode,
+    Jumps, Last, Numbering, Page, PublicKey, Settings, Skip, Skips, Slot, Slots, Span, StreamId,
+    TailMode, Tenure, Tip, Window, decode,
 };
+
+impl Numbering {
+    /// Follows a later commit under the same loss number. No reader is spared a jump.
+    pub fn follow(&mut self, commit: &Commit) {
+        commit.entry().inspect(|entry| self.note(&entry.content, commit.index().0));
+    }
+}
 
 /// Checks the signatures of entries' authors.
 pub trait AuthorCheck: Send + Sync {

@@ -10,8 +10,6 @@ mod listing;
 mod offers;
 mod own;
 mod past_settings;
-#[cfg(feature = "planted")]
-pub mod planted;
 mod preview;
 mod recent;
 mod seal;
@@ -31,6 +29,8 @@ pub use statement::{Receipt, VerifiedVerdicts, check_statement};
 pub use tail::{Follower, SignedFrame, TailUpdate};
 
 use crate::Chain;
+#[cfg(feature = "planted")]
+pub use crate::planted;
 
 /// What every check starts from.
 #[derive(Clone, Copy)]

@@ -1,16 +1,8 @@
 //! Timeouts, which the group-wide stream keeps apart from its roster, so that they outlast a rejoin.
 
-use crate::channel::Subject;
-use crate::fold::require;
 use crate::limits::TIMEOUTS_MAX;
-use crate::{Content, MapValue, PublicKey, Refusal, Role, State, Time};
-
-/// The end of a timeout. The earliest ranks highest.
-impl MapValue for Time {
-    fn rank(&self) -> u64 {
-        (!self).into()
-    }
-}
+use crate::refusal::require;
+use crate::{Content, PublicKey, Refusal, Role, State, Subject, Time};
 
 /// What a timeout that lasts `until` says to `content` at `time`, from an author of `role` in the group.
 /// Nobody could lift an owner's.
@@ -24,11 +16,6 @@ pub(crate) fn allow(
 }
 
 impl State {
-    /// When the timeout of `user` ends or has ended, or else 0.
-    pub(crate) fn timeout(&self, user: &PublicKey) -> Time {
-        self.timeouts.get(user).unwrap_or(0)
-    }
-
     /// What this group-wide state's timeouts say to `content` from `author`, in any stream.
     pub fn check_timeout(
         &self,

@@ -4,22 +4,9 @@
 //! second. And a loss needs no tenure's signature, so it can race any other record with nobody at
 //! fault. Both branches then verify, and [`Chain::contest`] says which the group goes on with.
 
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
-use crate::codec::tagged;
-use crate::{Chain, ChainError, ChainPart, Evidence, GroupId, Hash, PublicKey, Record, Tenure};
-
-/// The owner's word to one server that the group goes on with this chain.
-#[allow(missing_docs)]
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Endorsement {
-    /// The server that is told. It cannot pass the word on, so nobody can replay an old one.
-    pub server: PublicKey,
-    pub group: GroupId,
-    pub chain: ChainPart,
-}
-
-tagged!(Endorsement => Endorsement);
+use crate::{Chain, ChainError, ChainPart, Hash, Record, Tenure};
 
 /// How another chain of the same group compares with one's own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -41,28 +28,6 @@ impl Contest {
     /// Whether the other chain takes the place of one's own.
     pub fn is_better(self) -> bool {
         matches!(self, Self::Longer | Self::Wins)
-    }
-}
-
-impl Record {
-    /// Whether no owner has signed for it.
-    pub(crate) fn is_weak(&self) -> bool {
-        matches!(self, Self::Loss(loss) if loss.value.order.is_none())
-    }
-
-    /// Whether two records that follow the same one show that its tenure signed twice.
-    pub(crate) fn accuse_tenure([first, second]: &[Self; 2]) -> bool {
-        first != second && ![first, second].iter().any(|record| matches!(record, Self::Loss(_)))
-    }
-
-    pub(crate) fn previous(&self) -> Option<Hash> {
-        match self {
-            Self::Genesis(_) | Self::Later(_) => None,
-            Self::Handoff(handoff) => Some(handoff.succession.value.order.value.previous),
-            Self::Owner { change, .. } => Some(change.value.previous),
-            Self::Loss(loss) => Some(loss.value.previous),
-            Self::Amendment { amendment, .. } => Some(amendment.value.previous),
-        }
     }
 }
 
@@ -118,22 +83,12 @@ impl Chain {
     /// The branch that `part` is the end of, if it verifies and is a rival of this one.
     pub fn rival(&self, part: &ChainPart) -> Option<Self> {
         #[cfg(feature = "planted")]
-        if crate::verify::planted::has(crate::verify::planted::Fault::OneBranch) {
+        if crate::planted::has(crate::planted::Fault::OneBranch) {
             return None;
         }
         let shared = self.records().get(part.skipped as usize..)?;
         let same = shared.iter().zip(&part.records).position(|(ours, theirs)| ours != theirs)?;
         self.up_to(part.skipped as usize + same).ok()?.appended(&part.records[same..]).ok()
-    }
-
-    /// The proof that a tenure signed both this chain's record and that of `rival` where they part.
-    /// There is none if either is a loss.
-    pub fn evidence_against(&self, rival: &Self) -> Option<Evidence> {
-        let fork = self.fork(rival)?;
-        let records = [self, rival].map(|chain| chain.records()[fork].clone());
-        Record::accuse_tenure(&records).then_some(())?;
-        let chain = self.up_to(fork).ok()?;
-        Some(Evidence::Branches { chain, records })
     }
 
     /// The last tenure that this chain and `other` both have.

@@ -3,38 +3,7 @@
 //! No rule may pick a winner, or whoever has kept an old order could seize the group. So this one
 //! only stops servers, and moves no reader. The owner then [settles](crate::Settlement) the dispute.
 
-use crate::{Chain, Hash, Provision, PublicKey, Record, Tagged};
-
-impl Record {
-    /// The hash of what an owner has signed for it. One order can make any number of records.
-    pub(crate) fn order(&self) -> Option<Hash> {
-        Some(match self {
-            Self::Genesis(genesis) => genesis.charter.value.digest(),
-            Self::Handoff(handoff) => handoff.succession.value.order.value.digest(),
-            Self::Owner { change, .. } => change.value.digest(),
-            Self::Loss(loss) => loss.value.order.as_ref()?.value.digest(),
-            Self::Amendment { amendment, .. } => amendment.value.digest(),
-            Self::Later(_) => return None,
-        })
-    }
-
-    /// The keys that it makes the owner key, in turn.
-    pub(crate) fn owner_keys(&self) -> Vec<PublicKey> {
-        match self {
-            Self::Genesis(genesis) => vec![genesis.charter.value.owner],
-            Self::Handoff(_) | Self::Later(_) => Vec::new(),
-            Self::Owner { change, .. } => vec![change.value.owner],
-            Self::Loss(_) => match self.settlement() {
-                Some(settlement) => settlement.owner_keys.clone(),
-                None => Vec::from_iter(self.overruling().map(|it| it.owner_key)),
-            },
-            Self::Amendment { amendment, .. } => match amendment.value.change {
-                Provision::OwnerKey(key) => vec![key],
-                _ => Vec::new(),
-            },
-        }
-    }
-}
+use crate::{Chain, Contest, Hash, PublicKey, Record, Tagged};
 
 impl Chain {
     /// Whether a server on this branch must give no more receipts, once it is shown `rival`. Of two
@@ -42,11 +11,11 @@ impl Chain {
     /// order and so at one server.
     pub fn yields_to(&self, rival: &Self) -> bool {
         #[cfg(feature = "planted")]
-        if crate::verify::planted::has(crate::verify::planted::Fault::NobodyYields) {
+        if crate::planted::has(crate::planted::Fault::NobodyYields) {
             return false;
         }
         let contest = self.contest(rival);
-        let (Some(fork), crate::Contest::Undecided) = (self.fork(rival), contest) else {
+        let (Some(fork), Contest::Undecided) = (self.fork(rival), contest) else {
             return contest.is_better();
         };
         let is_outranked = rival.rank(fork) > self.rank(fork);

@@ -1,4 +1,4 @@
-//! Entries that a relay passes on together, and cannot reorder.
+//! Entries to commit. A relay passes them on together, and cannot reorder them.
 //!
 //! An entry lands wherever its signature is shown. So all signatures but the first are encrypted to
 //! the tenure's key, with the hash of the rest of the request. A relay learns each from the stream,
@@ -6,7 +6,33 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Hash, Parcel, PublicKey, SecretKey, Signature, Submit, Tagged, decode, encode};
+use crate::codec::tagged;
+use crate::{
+    Addressed, Extensions, GroupId, Hash, Hint, Nonce, Parcel, PublicKey, SecretKey, Signature,
+    Tagged, decode, encode,
+};
+
+/// Entries of any authors, each judged on its own and in order. They need no further signature.
+#[allow(missing_docs)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Submit {
+    pub group: GroupId,
+    pub tenure: u32,
+    /// As [`crate::Ask::record`], but it may always be left out.
+    pub record: Option<Hash>,
+    pub nonce: Nonce,
+    pub entries: Vec<Addressed>,
+    /// As [`crate::Open::home`].
+    pub home: Option<Hint>,
+    /// As [`crate::Open::proof`].
+    pub proof: Option<Box<crate::HomeProof>>,
+    /// See [`Submit::sealed`].
+    pub sealed: Option<Box<SealedSignatures>>,
+    /// What later releases add.
+    pub extensions: Extensions,
+}
+
+tagged!(Submit => Submit);
 
 /// The signatures that a [`Submit`] leaves blank.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,5 +74,10 @@ impl Submit {
             None => self.entries.truncate(1),
         }
         self
+    }
+
+    /// Whether this release's authority can judge it.
+    pub fn is_supported(&self) -> bool {
+        !self.extensions.has_critical() && !self.entries.iter().any(|it| it.entry.is_later())
     }
 }

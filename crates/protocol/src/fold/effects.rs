@@ -17,20 +17,6 @@ impl Member {
     }
 }
 
-impl Profile {
-    /// Takes whatever `content` says of its author's name and home.
-    pub fn take_on(&mut self, content: &Content) {
-        match content {
-            Content::Create { profile, .. }
-            | Content::Join { profile, .. }
-            | Content::SetProfile(profile) => self.clone_from(profile),
-            Content::SetName(name) => self.name.clone_from(name),
-            Content::SetHome(home) => self.home = *home,
-            _ => {}
-        }
-    }
-}
-
 impl Invite {
     /// Whether this offer is no older than `member`'s stay in the group, as far as seconds show.
     pub fn was_offered_since(&self, member: &Member) -> bool {

@@ -1,27 +1,13 @@
 //! Who may write what in a channel.
 
-use super::past::{Standing, Subject, Superseded};
-use crate::fold::{Place, require};
+use super::place::{Citation, Footing, Place};
+use super::timeouts;
 use crate::limits::DEADLINE_S_MAX;
-use crate::{Content, Counter, Entry, Refusal, Role, Rule, Rules, Setting, State, Time};
-
-/// What a channel's commit is judged by.
-#[derive(Clone, Copy)]
-pub(crate) struct Citation<'a> {
-    /// See [`crate::Roots::citation`].
-    pub size: u64,
-    /// The group-wide state then or later. A fellow replica's word needs none.
-    pub group: Option<&'a State>,
-}
-
-/// What the rates of a stream go by.
-#[derive(Clone, Copy)]
-pub(crate) struct Footing {
-    /// The author's.
-    pub role: Option<Role>,
-    /// See [`Rules::guarded`].
-    pub is_guarded: bool,
-}
+use crate::refusal::require;
+use crate::standing::Standing;
+use crate::{
+    Content, Counter, Entry, Refusal, Role, Rule, Rules, Setting, State, Subject, Superseded, Time,
+};
 
 impl Content {
     /// Whether `stream` can have it, as far as being a channel goes.
@@ -87,7 +73,7 @@ impl Citation<'_> {
         else {
             return Err(Refusal::NoAccess);
         };
-        crate::timeouts::allow(until, (&entry.content, place.time), || Some(role))?;
+        timeouts::allow(until, (&entry.content, place.time), || Some(role))?;
         rules.allow_in_circle(&entry.content, || Some(role))?;
         require(!(is_archived && entry.content.adds()), Refusal::Archived)?;
         Ok((role, *rules))

@@ -3,23 +3,7 @@
 //! It carries her branch, so that the rival can check that she is the owner there, and take over
 //! what owners have provided there since the two parted.
 
-use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-
-use crate::{Chain, Hash, PublicKey, Record, Tagged, decode, encode};
-
-/// See the module. The last three fields follow from the branch, and spare a stored chain its check.
-#[allow(missing_docs)]
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Overruling {
-    /// How many records the two branches share.
-    pub shared: u32,
-    /// The rest of hers, as an encoded list.
-    pub records: Bytes,
-    pub owner: PublicKey,
-    pub owner_key: PublicKey,
-    pub has_standing_order: bool,
-}
+use crate::{Chain, Hash, Overruling, Record, Tagged, decode, encode};
 
 impl Overruling {
     /// Whether the record with this hash is among those that are left, or that those had left.
@@ -28,13 +12,6 @@ impl Overruling {
             it.digest() == record || it.overruling().is_some_and(|inner| inner.leaves(record))
         };
         decode::<Vec<Record>>(&self.records).is_ok_and(|all| all.iter().any(has))
-    }
-}
-
-impl Record {
-    pub(crate) fn overruling(&self) -> Option<&Overruling> {
-        let Self::Loss(loss) = self else { return None };
-        loss.value.order.as_ref()?.value.overrules.as_deref()
     }
 }
 

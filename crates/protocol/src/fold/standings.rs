@@ -1,33 +1,7 @@
-//! The group-wide state as it was at any citation, as far as a channel's commits depend on it.
-//!
-//! An importer or an auditor reads one stream after another, and so has only the latest state.
+//! Keeps the group-wide state's [past](crate::Superseded), by which a channel's commits are judged.
 
-use serde::{Deserialize, Serialize};
-
-use crate::{Content, Entry, Keys, Member, PublicKey, Role, Rules, State, StreamId, Time};
-
-/// What has a past.
-#[allow(missing_docs)]
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Subject {
-    Member(PublicKey),
-    Channel(StreamId),
-    Rules,
-    Timeout(PublicKey),
-}
-
-/// What held of a [`Subject`] until one group-wide commit, and that commit's time. It is kept from
-/// the group's first channel on. A first join adds none.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Superseded(pub(super) Standing, pub(super) Time);
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Standing {
-    Member { joined: u64, role: Role, keys: Keys },
-    Channel { created: u64, is_archived: bool },
-    Rules(Box<Rules>),
-    Timeout(Time),
-}
+use crate::standing::Standing;
+use crate::{Content, Entry, GroupId, Member, State, Subject, Superseded, Time};
 
 impl State {
     fn standing(&self, subject: Subject) -> Option<Standing> {
@@ -63,7 +37,7 @@ impl State {
             Content::Loss { owner: Some(owner), .. } => {
                 [member(owner.user), self.roster.highest().and_then(|(former, _)| member(former))]
             }
-            Content::Channel(super::ChannelChange::Archive { channel, .. }) => {
+            Content::Channel(crate::ChannelChange::Archive { channel, .. }) => {
                 [Some(Subject::Channel(channel)), None]
             }
             Content::Set(crate::Setting::Rule(_)) => [Some(Subject::Rules), None],
@@ -78,6 +52,14 @@ impl State {
             && let Some(standing) = self.standing(subject)
         {
             self.channels.past.insert((subject, position), Superseded(standing, time));
+        }
+    }
+
+    /// Takes `entry`, which is allowed in the group-wide stream, before it changes anything else.
+    pub(crate) fn note_channels(&mut self, entry: &Entry, group: GroupId, at: (u64, Time)) {
+        self.keep_past(entry, at.0, at.1);
+        if let Some(former) = self.channels.change(entry, group, at.0) {
+            self.release(former);
         }
     }
 }

@@ -1,38 +1,16 @@
 //! An owner's word that the group goes on along one branch, and that readers leave its rivals.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
 use crate::limits::{LEFT_ORDERS_MAX, OVERRULED_BYTES_MAX};
-use crate::{Chain, ChainPart, Hash, LossOrder, PublicKey, Record, Tagged, decode, encode};
+use crate::{
+    CarriedBranch, Chain, ChainPart, Contest, Hash, LossOrder, PublicKey, Record, Settlement,
+    Tagged, decode, encode,
+};
 
 /// A settlement takes this part of the room that its chain has left, unless it must carry more. So
 /// no long, false branch leaves the next without any.
 const ROOM_DIVISOR: usize = 4;
-
-/// Part of a [`LossOrder`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Settlement {
-    /// The hashes of the orders that owners have signed on the rivals.
-    pub left: Vec<Hash>,
-    /// The signer's rivals, for readers who have only their start, or only a link that was made there.
-    pub carried: Vec<CarriedBranch>,
-    /// The owner from here on. If there are `owner_keys`, it is that of the first carried branch.
-    pub owner: PublicKey,
-    /// The owner keys that the first carried branch has had after all of this one's, or none.
-    pub owner_keys: Vec<PublicKey>,
-    /// If false, the standing order is withdrawn.
-    pub keeps_standing_order: bool,
-}
-
-/// See [`Settlement::carried`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CarriedBranch {
-    /// How many records the two branches share.
-    pub shared: u32,
-    /// The next of the rival's, as an encoded list.
-    pub records: Bytes,
-}
 
 impl Settlement {
     /// Whether `order` is on a branch that leads to the signer's ownership.
@@ -46,12 +24,6 @@ impl Settlement {
 }
 
 impl Record {
-    /// What it settles, if anything.
-    pub fn settlement(&self) -> Option<&Settlement> {
-        let Self::Loss(loss) = self else { return None };
-        loss.value.order.as_ref()?.value.settles.as_deref()
-    }
-
     /// Whether `record` is on a branch that it carries.
     fn leaves(&self, record: Hash) -> bool {
         let carried =
@@ -178,7 +150,7 @@ impl Chain {
 
     /// Whether a settlement here would let this branch be served again, or move the readers of `rival`.
     pub fn is_in_dispute_with(&self, rival: &Self) -> bool {
-        self.contest(rival) == crate::Contest::Undecided
+        self.contest(rival) == Contest::Undecided
             && (self.yields_to(rival) || self.speaks_for(rival))
     }
 

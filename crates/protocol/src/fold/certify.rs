@@ -2,53 +2,10 @@
 //! with their [turns](crate::Turns) while they are not. Or a thief could leave, and come back with a
 //! recovery key of their own.
 
-use crate::fold::require;
+use crate::refusal::require;
 use crate::{
-    Certificate, Content, Entry, FORMAT_3, Keys, Member, PublicKey, Refusal, Residence, Signer,
-    State, recovery_id,
+    Certificate, Content, Entry, Keys, Member, PublicKey, Refusal, Residence, State, recovery_id,
 };
-
-impl Entry {
-    /// What it shows of its author's keys.
-    pub fn keys(&self) -> Keys {
-        self.annex.signer.keys(self.author)
-    }
-
-    /// Whose reads end with it: those of a user whom it shuts out, or whose key it replaces.
-    pub fn ends_reads(&self) -> Option<PublicKey> {
-        match &self.content {
-            Content::Certify { user, certificate }
-            | Content::CertifyAtHome { user, certificate } => {
-                (certificate.number > 0).then_some(*user)
-            }
-            _ => self.shuts_out(),
-        }
-    }
-
-    /// Whose home it changes, beside an author's own.
-    pub fn rehomes(&self) -> Option<PublicKey> {
-        if let Content::Rehome { user, .. } = self.content { Some(user) } else { None }
-    }
-
-    /// Whom it removes, or in whose name it closes a circle.
-    pub fn shuts_out(&self) -> Option<PublicKey> {
-        match self.content {
-            Content::Close(closing) => Some(closing.user),
-            _ => self.removes(),
-        }
-    }
-
-    pub(crate) fn signer_fits(&self) -> bool {
-        match &self.annex.signer {
-            Signer::First => true,
-            _ if self.version < FORMAT_3 || self.content.is_by_authority() => false,
-            Signer::Appointing(_) => {
-                matches!(self.content, Content::Create { .. } | Content::Join { .. })
-            }
-            Signer::Certified(certificate) => certificate.number > 0,
-        }
-    }
-}
 
 impl Member {
     /// What a certificate's `content` at `position` does to the row. A new key ends all that the old
@@ -64,12 +21,6 @@ impl Member {
 }
 
 impl State {
-    /// All that is kept. A row lacks the recovery key of one who came back under their first key alone.
-    pub fn keys(&self, user: &PublicKey) -> Keys {
-        let shown = self.roster.get(user).map(|it| it.keys).filter(|it| it.recovery.is_some());
-        shown.or_else(|| Some(self.turns.get(user)?.keys)).unwrap_or_default()
-    }
-
     /// Refuses a key of `user` that has been replaced, or that another recovery key has certified.
     pub fn check_key(&self, user: &PublicKey, shown: Keys) -> Result<(), Refusal> {
         let kept = self.keys(user);
