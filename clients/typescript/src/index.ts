@@ -20,6 +20,7 @@ export {
   Unreachable,
   Withheld,
 } from "./client/errors.js";
+export type { Event } from "./client/events.js";
 export type { Group } from "./client/group.js";
 export { HandoffFailed, HandoffUnknown } from "./client/handoff.js";
 export type { Unread } from "./client/inbox/counter.js";
@@ -33,7 +34,7 @@ export type { Lost } from "./client/record/fates.js";
 export type { Untold } from "./client/replacement.js";
 export { NotRetracted } from "./client/retraction.js";
 export type { Roster } from "./client/roster.js";
-export type { Event, Session, View } from "./client/session.js";
+export type { Session, View } from "./client/session.js";
 export type { Branch } from "./client/settle.js";
 export type { Standby } from "./client/standby.js";
 export type { Store } from "./client/store.js";

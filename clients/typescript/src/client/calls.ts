@@ -6,24 +6,28 @@ import { hash } from "../rules/hashes.js";
 import { SecretKey } from "../rules/keys.js";
 import { LIMITS } from "../rules/limits.js";
 import { formatLink, type InviteLink, isValidHint, parseLink } from "../rules/link.js";
-import type { Placed } from "../rules/placed.js";
+import type { Row } from "../rules/map.js";
+import type { Placed, PlacedValues } from "../rules/placed.js";
 import type { Range } from "../rules/positions.js";
 import { newest } from "../rules/window.js";
 import type { Chain } from "../verify/chain.js";
+import type { Commit } from "../verify/slots.js";
+import type { Snapshot, StreamView } from "../verify/snapshot.js";
 import type { Receipt } from "../verify/statement.js";
-import type { Content, Setting } from "../wire/entries.js";
+import type { Addressed, Content, Setting } from "../wire/entries.js";
+import type { Offer, Refusal } from "../wire/frames.js";
 import type { Position } from "../wire/numbers.js";
 import type { ChainPart, Hint } from "../wire/records.js";
+import type { MapName, Window } from "../wire/requests.js";
 import { type Hash, type Key, type Member, type Policy, type Profile, type Role, ZERO } from "../wire/state.js";
 import { errorForEntry, PartlyDone, Refused } from "./errors.js";
-import type { Group } from "./group.js";
 import { protectOwnership } from "./keys.js";
 import { knownChain, latest } from "./orders.js";
 import { retraction } from "./retraction.js";
 import { type Roster, rosterOf } from "./roster.js";
 import type { GroupParts } from "./session.js";
 import { never } from "./timing.js";
-import { CORRECTIONS_MAX } from "./writer.js";
+import { CORRECTIONS_MAX, type Writer } from "./writer.js";
 
 export interface InviteOptions {
   /** The default is 7 days. */
@@ -35,6 +39,19 @@ export interface InviteOptions {
 export abstract class MemberCalls {
   abstract readonly id: Hash;
   protected abstract readonly parts: GroupParts;
+  /** @internal */
+  abstract readonly writer: Writer;
+  abstract snapshot(): Promise<Snapshot>;
+  abstract read(stream: Hash, window: Window): Promise<StreamView>;
+  abstract pages(stream: Hash, start?: Position, end?: Position): AsyncIterable<readonly Commit[]>;
+  abstract members(stream: Hash, users: readonly Key[]): Promise<Map<Key, Placed<Member>>>;
+  abstract list<Name extends MapName>(stream: Hash, map: Name): AsyncIterable<Row<PlacedValues[Name]>>;
+  /** @internal */
+  abstract own(stream: Hash, from: bigint): Promise<readonly (readonly [bigint, Hash])[]>;
+  abstract offers(): AsyncIterable<Offer>;
+  abstract write(stream: Hash, content: Content): Promise<Receipt>;
+  abstract sign(stream: Hash, content: Content): Promise<Addressed>;
+  abstract submit(entries: readonly Addressed[]): Promise<(Receipt | Refusal)[]>;
 
   /** Adds a server to those that are asked for the chain. */
   addHint(hint: Hint): void {
@@ -55,17 +72,17 @@ export abstract class MemberCalls {
   }
 
   /** One member's row, or null if they are proven not to be in the stream. Names are in the group-wide stream's. */
-  async member(this: Group, stream: Hash, user: Key): Promise<Placed<Member> | null> {
+  async member(stream: Hash, user: Key): Promise<Placed<Member> | null> {
     return (await this.members(stream, [user])).get(user) ?? null;
   }
 
   /** All members at one head, checked as a whole against its root. Throws `Refused` if the user rejoins meanwhile, or a loss comes. */
-  roster(this: Group, stream: Hash): Promise<Roster> {
+  roster(stream: Hash): Promise<Roster> {
     return rosterOf(this, this.parts.reader, stream);
   }
 
   /** Makes the first commit of a group that is `chartered`, with its charter's history policy, unless an earlier call has. */
-  async create(this: Group, name: string): Promise<void> {
+  async create(name: string): Promise<void> {
     const [{ user }, [genesis]] = [this.parts, (await knownChain(this.parts)).records];
     const history = (genesis?.kind === "Genesis" && markedPolicy(genesis.charter.value.salt)) || "SinceJoin";
     const profile = { name: user.name, home: user.home?.server ?? null };
@@ -78,7 +95,7 @@ export abstract class MemberCalls {
   }
 
   /** Creates a circle that the user owns, and gives its id. */
-  async createCircle(this: Group, name: string, history: Policy = "SinceJoin"): Promise<Hash> {
+  async createCircle(name: string, history: Policy = "SinceJoin"): Promise<Hash> {
     for (let corrections = 0; ; corrections++) {
       const { entry } = await this.sign(ZERO, { kind: "Create", name, history, profile: { name: "", home: null } });
       const creation = { stream: circleOf(this.id, entry), entry };
@@ -90,7 +107,7 @@ export abstract class MemberCalls {
   }
 
   /** Publishes an invite to each of `streams`, and gives one link that holds them all. */
-  async invite(this: Group, streams: readonly Hash[] = [this.id], options: InviteOptions = {}): Promise<string> {
+  async invite(streams: readonly Hash[] = [this.id], options: InviteOptions = {}): Promise<string> {
     const { validForS = 7 * 86_400, uses = null } = options;
     if (streams.length < 1 || streams.length > LIMITS.entries)
       throw new RangeError(`a link invites to 1 to ${LIMITS.entries} streams`);
@@ -120,7 +137,7 @@ export abstract class MemberCalls {
    * As the owner, publishes an invite to the group that is the group's own: it outlasts a change of the owner's key, and
    * of the owner. Any moderator can still pause or revoke it. By default it does not expire.
    */
-  async lastingInvite(this: Group, options: InviteOptions = {}): Promise<string> {
+  async lastingInvite(options: InviteOptions = {}): Promise<string> {
     // Or a moderator's call would fail with an invite published.
     if ((await this.read(this.id, newest(0))).member.role !== "Owner") throw new Refused("NotAllowed");
     const link = await this.invite([this.id], { validForS: 2 ** 32 - 1, ...options });
@@ -131,7 +148,7 @@ export abstract class MemberCalls {
   }
 
   /** As the owner, makes a group-wide invite such a one, or undoes that. One that has died with its maker's key admits again. */
-  keepInvite(this: Group, key: Key, isLasting = true): Promise<Receipt> {
+  keepInvite(key: Key, isLasting = true): Promise<Receipt> {
     return this.write(this.id, { kind: "KeepInvite", key, is_lasting: isLasting });
   }
 
@@ -141,64 +158,64 @@ export abstract class MemberCalls {
   }
 
   /** Withdraws the invite whose public half is `key`, or the offer to that member. */
-  revoke(this: Group, stream: Hash, key: Key): Promise<Receipt> {
+  revoke(stream: Hash, key: Key): Promise<Receipt> {
     return this.write(stream, { kind: "Revoke", key });
   }
 
   /** Has that invite admit nobody for now, or admit again. */
-  pauseInvite(this: Group, stream: Hash, key: Key, isPaused: boolean): Promise<Receipt> {
+  pauseInvite(stream: Hash, key: Key, isPaused: boolean): Promise<Receipt> {
     return this.write(stream, { kind: "PauseInvite", key, is_paused: isPaused });
   }
 
   /** Sets how many that invite admits in a minute, or lifts the limit. */
-  rateInvite(this: Group, stream: Hash, key: Key, perMinute: number | null): Promise<Receipt> {
+  rateInvite(stream: Hash, key: Key, perMinute: number | null): Promise<Receipt> {
     return this.write(stream, { kind: "RateInvite", key, per_minute: perMinute });
   }
 
   /** Offers a member of the group a place in a circle, for 30 days. They are in once they `accept`. */
-  add(this: Group, circle: Hash, user: Key): Promise<Receipt> {
+  add(circle: Hash, user: Key): Promise<Receipt> {
     return this.write(circle, { kind: "Offer", user });
   }
 
-  accept(this: Group, circle: Hash): Promise<Receipt> {
+  accept(circle: Hash): Promise<Receipt> {
     return this.write(circle, { kind: "Accept" });
   }
 
   /** Turns an offer down. The circle's members see that. The receipt names no commit, which would show its size. */
-  decline(this: Group, circle: Hash): Promise<Receipt> {
+  decline(circle: Hash): Promise<Receipt> {
     return this.write(circle, { kind: "Decline" });
   }
 
   /** Leaves a circle, or by the group-wide stream the whole group. */
-  leave(this: Group, stream: Hash): Promise<Receipt> {
+  leave(stream: Hash): Promise<Receipt> {
     return this.write(stream, { kind: "Leave" });
   }
 
-  send(this: Group, stream: Hash, contentType: string, body: Body): Promise<Receipt> {
+  send(stream: Hash, contentType: string, body: Body): Promise<Receipt> {
     return this.write(stream, { kind: "Message", content_type: contentType, body });
   }
 
   /** Purges the user's own message, name or topic. Throws `NotRetracted` if `position` holds none. */
-  async retract(this: Group, stream: Hash, position: Position): Promise<Receipt> {
+  async retract(stream: Hash, position: Position): Promise<Receipt> {
     return this.writer.writeOnceKnown(stream, retraction(this, this.parts.requester, stream, position));
   }
 
   /** Purges the messages in ascending, disjoint `ranges`. A range of one position also takes a name or topic in use. Throws `NotPurged`. */
-  async purge(this: Group, stream: Hash, ranges: readonly Range[]): Promise<Receipt> {
+  async purge(stream: Hash, ranges: readonly Range[]): Promise<Receipt> {
     return this.writer.purge(stream, { kind: "Purge", ranges });
   }
 
   /** Removes a member of lower rank. */
-  kick(this: Group, stream: Hash, user: Key): Promise<Receipt> {
+  kick(stream: Hash, user: Key): Promise<Receipt> {
     return this.write(stream, { kind: "Kick", user });
   }
 
   /** Removes a user and keeps them out. */
-  ban(this: Group, stream: Hash, user: Key): Promise<Receipt> {
+  ban(stream: Hash, user: Key): Promise<Receipt> {
     return this.write(stream, { kind: "Ban", user });
   }
 
-  unban(this: Group, stream: Hash, user: Key): Promise<Receipt> {
+  unban(stream: Hash, user: Key): Promise<Receipt> {
     return this.write(stream, { kind: "Unban", user });
   }
 
@@ -206,16 +223,16 @@ export abstract class MemberCalls {
    * Keeps `user` from adding anything to any of the group's streams for so many seconds, in place of any earlier timeout.
    * They can still read, retract and leave, and it outlasts a rejoin.
    */
-  async timeOut(this: Group, user: Key, forS: number): Promise<Receipt> {
+  async timeOut(user: Key, forS: number): Promise<Receipt> {
     return this.write(this.id, { kind: "Timeout", user, for_s: Math.min(Math.ceil(forS), 2 ** 32 - 1) });
   }
 
-  liftTimeout(this: Group, user: Key): Promise<Receipt> {
+  liftTimeout(user: Key): Promise<Receipt> {
     return this.timeOut(user, 0);
   }
 
   /** When the timeout of `user` ends by the authority's `time`, if one is running. It is proven. */
-  async timeoutOf(this: Group, user: Key): Promise<number | null> {
+  async timeoutOf(user: Key): Promise<number | null> {
     const { value } = await this.parts.reader
       .list(this.id, "Timeouts", never(), { from: hash.mapPath(user), rows: 1 })
       .next();
@@ -224,7 +241,7 @@ export abstract class MemberCalls {
   }
 
   /** The timeouts that are running, proven, each with its end by the authority's `time`. The one that ends first comes first. */
-  async timeouts(this: Group): Promise<Map<Key, number>> {
+  async timeouts(): Promise<Map<Key, number>> {
     const all: (readonly [Key, number])[] = [];
     // Pages are of different moments.
     for await (const row of this.list(this.id, "Timeouts")) check(all.push(row) <= 2 * LIMITS.timeouts, "Rows");
@@ -233,27 +250,27 @@ export abstract class MemberCalls {
   }
 
   /** Makes a member a moderator or a plain member. */
-  setRole(this: Group, stream: Hash, user: Key, role: Role): Promise<Receipt> {
+  setRole(stream: Hash, user: Key, role: Role): Promise<Receipt> {
     return this.write(stream, { kind: "SetRole", user, role });
   }
 
   /** Changes one of a stream's settings. */
-  set(this: Group, stream: Hash, value: Setting): Promise<Receipt> {
+  set(stream: Hash, value: Setting): Promise<Receipt> {
     return this.write(stream, { kind: "Set", value });
   }
 
   /** Changes the user's name in this group. */
-  setName(this: Group, value: string): Promise<Receipt> {
+  setName(value: string): Promise<Receipt> {
     return this.write(this.id, { kind: "SetName", value });
   }
 
   /** Names the client's home, or that it has none, as the user's in this group. */
-  setHome(this: Group): Promise<Receipt> {
+  setHome(): Promise<Receipt> {
     return this.write(this.id, { kind: "SetHome", value: this.parts.user.home?.server ?? null });
   }
 
   /** Changes the user's name and home together. */
-  setProfile(this: Group, value: Profile): Promise<Receipt> {
+  setProfile(value: Profile): Promise<Receipt> {
     return this.write(this.id, { kind: "SetProfile", value });
   }
 }

@@ -5,11 +5,11 @@ import { ageOfVouch, type Due, dueOf, type Purpose, type Source } from "../routi
 import type { Way } from "../routing/step.js";
 import { allHold } from "../rules/keys.js";
 import { claimOf } from "../verify/vouch.js";
-import { type Infer, struct, u32 } from "../wire/bcs.js";
 import type { Key } from "../wire/state.js";
 import { type Staples, WANTED_VOUCHES_MAX, type Wanted } from "../wire/vouches.js";
 import type { Directory, User } from "./directory.js";
 import { type Errand, type Link, runErrand } from "./link.js";
+import type { Silence } from "./silence.js";
 import { wallTime } from "./time.js";
 import { never, within } from "./timing.js";
 
@@ -19,10 +19,6 @@ const WANTED: readonly Due[] = ["Soon", "One", "Now"];
 const QUESTION_LIMIT_MS = 10_000;
 /** How long a silence is expected to go on. */
 const EXPECTED_S = { least: 30, most: 3600 };
-
-/** Since when a source counts as silent, and when an answer last waited for it in vain, by the user's clock. */
-export const Silence = struct({ first: u32, last: u32 });
-export type Silence = Infer<typeof Silence>;
 
 function spanS({ first, last }: Silence): number {
   return Math.min(Math.max(last - first, EXPECTED_S.least), EXPECTED_S.most);

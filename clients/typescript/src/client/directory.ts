@@ -13,11 +13,11 @@ import type { Verified } from "../verify/verified.js";
 import type { Card, ChainPart, Hint } from "../wire/records.js";
 import type { Lookup, Request } from "../wire/requests.js";
 import { type Hash, type Key, type Signed, ZERO } from "../wire/state.js";
-import type { Silence } from "./corroboration.js";
 import type { Dispatcher } from "./dispatcher.js";
 import { Behind, errorFor, OtherBranch } from "./errors.js";
 import { type CallOptions, type Link, type Links, runErrand, unlessProblem } from "./link.js";
 import { crossesLoss } from "./losses.js";
+import type { Silence } from "./silence.js";
 import { never } from "./timing.js";
 
 /** What all of one user's groups share. */

@@ -11,12 +11,12 @@ import type { Addressed } from "../wire/entries.js";
 import type { Hash, Role } from "../wire/state.js";
 import { Scope } from "./courier/scope.js";
 import { Refused } from "./errors.js";
+import type { ReadingParts } from "./parts.js";
 import { larger } from "./progress.js";
 import { ERASED_TEXTS_MAX } from "./record/erased.js";
 import { meant } from "./record/item.js";
 import { eraseAgain, noteCommit } from "./record/notes.js";
 import { UNSIGNED } from "./record/rules.js";
-import type { GroupParts } from "./session.js";
 import { never, within } from "./timing.js";
 import type { Result } from "./writes.js";
 
@@ -26,12 +26,17 @@ const READS_AT_ONCE = 8;
 /** How long a purge's receipt waits for the reading of what it took. */
 const READING_MS = 2000;
 
+interface Parts extends ReadingParts {
+  /** Sends what is in `scope`. */
+  readonly courier: { rounds(scope: Scope): Promise<unknown> };
+}
+
 export class Erasures {
   readonly scope: Scope;
   /** All who need the erasures back at once share this. */
   private repeating: Promise<unknown> | null = null;
 
-  constructor(private readonly parts: GroupParts) {
+  constructor(private readonly parts: Parts) {
     this.scope = new Scope(parts.requester, "Erasures");
   }
 

@@ -5,8 +5,7 @@ import { LIMITS } from "../rules/limits.js";
 import type { Attestation, Frame } from "../wire/frames.js";
 import { CallFailed, failureOf, incompatibility } from "./errors.js";
 import { type CallOptions, type Errand, type Link, runErrand } from "./link.js";
-import { carryIfUnserved } from "./parcels.js";
-import type { GroupRouter } from "./router.js";
+import type { Routing } from "./routed.js";
 import { never, sleep } from "./timing.js";
 
 const isRefused = (errors: readonly Error[]) => ["Lied", "Declined"].includes(`${failureOf(errors)}`);
@@ -26,7 +25,7 @@ export class Errands {
   private errand = new AbortController();
   private challenge: { readonly asked: Attestation; readonly address: string } | null = null;
 
-  constructor(private readonly router: GroupRouter) {}
+  constructor(private readonly router: Routing) {}
 
   act(decision: Decision): undefined {
     const { router } = this;
@@ -61,7 +60,7 @@ export class Errands {
     const done = () => {
       this.isHelping = false;
     };
-    (isBehind ? directory.show(authority) : carryIfUnserved(this.router)).then(done, done);
+    (isBehind ? directory.show(authority) : this.router.carryIfUnserved()).then(done, done);
   }
 
   /** A server may leave an idle tail without a frame for long, so `replica` is asked once it has. */

@@ -1,50 +1,14 @@
 // One request, and then its tail. It makes the calls that the router decides on, and tells it what came of them.
 
 import type { Lane } from "../net/transport.js";
-import type { Purpose } from "../routing/sources.js";
-import type { Failure, Kind, News, Way } from "../routing/step.js";
+import type { Failure, News, Way } from "../routing/step.js";
 import { isOverloaded } from "../verify/statement.js";
 import type { Frame, Overload } from "../wire/frames.js";
-import type { Request } from "../wire/requests.js";
-import type { Key } from "../wire/state.js";
+import type { Errands } from "./errands.js";
 import { CallFailed, failureOf, Unreachable } from "./errors.js";
 import { type Link, Superseded } from "./link.js";
 import type { Connection } from "./replica-call.js";
-import type { GroupRouter } from "./router.js";
-
-/** One try at a request. `accept` throws for a false answer, and gives null if the group has moved on meanwhile. */
-export type Attempt<T> = (
-  via: Key | null,
-  timeLeftMs: number,
-) => { request: Request; accept(first: Frame): Promise<T | null> };
-
-export interface Terms {
-  readonly signal: AbortSignal;
-  readonly kind?: Kind;
-  /** In place of the client's time limit. */
-  readonly limitMs?: number;
-  /** It is history that a session reads by itself, as a whole crowd does after an outage. */
-  readonly isGap?: boolean;
-  /** Given if it is made for the library's own sake, as a spot check is. */
-  readonly purpose?: Purpose;
-  /** Told when the server is silent, or the home cannot reach the authority. */
-  troubled?(): void;
-  /** Told of the bytes that arrive for it. */
-  heard?(bytes: number): void;
-  /** Told that a join has taken effect, whose snapshot is still to come. */
-  joined?(): void;
-}
-
-/** An answer. Its call stays open until `hangUp` or `end`. */
-export interface Won<T> {
-  readonly value: T;
-  readonly isViaHome: boolean;
-  /** A tail's next frame, which was promised within `periodMs`. Null at its end, and `Renew` if it has a better way. */
-  next(periodMs: number, fellSilent: () => void): Promise<Frame | null>;
-  /** The server has ended the tail, or failed it with `cause`. */
-  end(cause?: unknown): void;
-  hangUp(): void;
-}
+import type { Attempt, Routing, Terms, Won } from "./routed.js";
 
 export class Exchange<T> {
   /** Why its last call on each way failed. */
@@ -55,7 +19,7 @@ export class Exchange<T> {
   private readonly abort = () => this.reject(this.terms.signal.reason);
 
   constructor(
-    private readonly router: GroupRouter,
+    private readonly router: Routing & { readonly errands: Errands },
     private readonly request: number,
     private readonly terms: Terms & { readonly lane: Lane; readonly attempt: Attempt<T> },
     private readonly caller: { resolve(won: Won<T>): void; reject(error: unknown): void },

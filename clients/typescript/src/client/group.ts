@@ -32,6 +32,7 @@ import { announceKeys, keepKeys } from "./keys.js";
 import type { Losses } from "./losses.js";
 import { Outbox } from "./outbox.js";
 import { OwnerCalls } from "./owner-calls.js";
+import { carryIfUnserved } from "./parcels.js";
 import { GroupReader } from "./reader.js";
 import type { Fates, Lost } from "./record/fates.js";
 import { noteJoins, withdrawTexts } from "./record/notes.js";
@@ -78,6 +79,7 @@ export class Group extends OwnerCalls {
       directory,
       (via, timeLeftMs) => requester.askTime(via, timeLeftMs),
       (): number => requester.time.guess(),
+      () => carryIfUnserved({ user, directory }),
     );
     const requester: Requester = new Requester(user, directory, router);
     const cursors = new GroupCursors();

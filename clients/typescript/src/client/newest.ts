@@ -2,9 +2,9 @@
 
 import type { Commit } from "../verify/slots.js";
 import type { StreamView } from "../verify/snapshot.js";
+import type { Event } from "./events.js";
 import type { Cursor } from "./progress.js";
 import type { GroupReader } from "./reader.js";
-import type { Event } from "./session.js";
 
 /** Half of the reads that a replica takes from one user at once. */
 const READS_AT_ONCE = 8;

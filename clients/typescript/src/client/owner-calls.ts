@@ -6,7 +6,6 @@ import type { Receipt } from "../verify/statement.js";
 import type { Content } from "../wire/entries.js";
 import type { Hash, Key } from "../wire/state.js";
 import { MemberCalls } from "./calls.js";
-import type { Group } from "./group.js";
 import { handOff } from "./handoff.js";
 import { protectOwnership } from "./keys.js";
 import { chainToExtend, latest, type Named, nextRecord, ownerKey, spreadChain } from "./orders.js";
@@ -41,7 +40,7 @@ export abstract class OwnerCalls extends MemberCalls {
   }
 
   /** Steps down to moderator in `stream`, and makes `user` its owner. */
-  async passOwnership(this: Group, stream: Hash, user: Key): Promise<Receipt> {
+  async passOwnership(stream: Hash, user: Key): Promise<Receipt> {
     const passing = async (): Promise<Content> => {
       const chain = stream === this.id ? await chainToExtend(this.parts, (await latest(this.parts)).chain) : null;
       const record =

@@ -4,7 +4,7 @@ import type { Range } from "../rules/positions.js";
 import { hasLastingText } from "../rules/text.js";
 import type { Position } from "../wire/numbers.js";
 import type { Hash } from "../wire/state.js";
-import type { GroupParts } from "./session.js";
+import type { ReadingParts } from "./parts.js";
 import { never } from "./timing.js";
 
 const READS_AT_ONCE = 8;
@@ -20,7 +20,7 @@ export class NotPurged extends Error {
   }
 }
 
-export async function refuseLasting({ reader }: GroupParts, stream: Hash, ranges: readonly Range[]): Promise<void> {
+export async function refuseLasting({ reader }: ReadingParts, stream: Hash, ranges: readonly Range[]): Promise<void> {
   const singles = ranges.filter(({ start, end }) => end === start + 1n).map(({ start }) => start);
   while (singles.length > 0) {
     const some = singles.splice(0, READS_AT_ONCE);
@@ -38,7 +38,7 @@ export async function refuseLasting({ reader }: GroupParts, stream: Hash, ranges
  * What takes the parts of `ranges` that the last snapshot of `stream` did not show to be lost, and no more. A range that
  * is cut down to one position would also take a name that is in use.
  */
-export async function survivors(parts: GroupParts, stream: Hash, ranges: readonly Range[]): Promise<Range[]> {
+export async function survivors(parts: ReadingParts, stream: Hash, ranges: readonly Range[]): Promise<Range[]> {
   const [numbering, kept] = [parts.requester.losses.numbering(stream), [] as Range[]];
   for (const range of ranges) {
     for (const part of numbering.survivors(range)) {
@@ -49,7 +49,7 @@ export async function survivors(parts: GroupParts, stream: Hash, ranges: readonl
   return kept;
 }
 
-async function mayBeInUse({ reader }: GroupParts, stream: Hash, position: Position): Promise<boolean> {
+async function mayBeInUse({ reader }: ReadingParts, stream: Hash, position: Position): Promise<boolean> {
   const {
     page: [commit],
     state,

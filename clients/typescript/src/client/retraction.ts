@@ -5,7 +5,7 @@ import { isStripped } from "../rules/text.js";
 import type { Content } from "../wire/entries.js";
 import type { Position } from "../wire/numbers.js";
 import type { Hash } from "../wire/state.js";
-import type { Group } from "./group.js";
+import type { GroupReads } from "./parts.js";
 import { withdrawWhere } from "./record/notes.js";
 import type { Requester } from "./requester.js";
 
@@ -31,7 +31,7 @@ export class NotRetracted extends Error {
 }
 
 export async function retraction(
-  group: Pick<Group, "read" | "own">,
+  group: GroupReads,
   requester: Requester,
   stream: Hash,
   position: Position,

@@ -9,7 +9,7 @@ import type { Commit } from "../verify/slots.js";
 import type { Head } from "../wire/entries.js";
 import type { Hash, Key, Member } from "../wire/state.js";
 import { CallFailed, Refused, Unreachable } from "./errors.js";
-import type { Group } from "./group.js";
+import type { GroupReads } from "./parts.js";
 import type { GroupReader } from "./reader.js";
 import { never } from "./timing.js";
 
@@ -19,7 +19,7 @@ export interface Roster {
 }
 
 /** The pages belong to different heads. Replaying the commits made meanwhile brings them all to a later one. */
-export async function rosterOf(group: Group, reader: GroupReader, stream: Hash): Promise<Roster> {
+export async function rosterOf(group: GroupReads, reader: GroupReader, stream: Hash): Promise<Roster> {
   const [first, members, commits] = [await group.read(stream, newest(0)), new Map<Key, Member>(), [] as Commit[]];
   for await (const { rows } of reader.list(stream, "Roster", never())) for (const row of rows) members.set(...row);
   const { state, numbering } = await group.read(stream, newest(0));

@@ -7,13 +7,14 @@ import { Corroboration } from "./corroboration.js";
 import type { Directory, User } from "./directory.js";
 import { Errands } from "./errands.js";
 import { errorFor, isDeclined } from "./errors.js";
-import { type Attempt, Exchange, type Terms, type Won } from "./exchange.js";
+import { Exchange } from "./exchange.js";
 import type { Link } from "./link.js";
+import type { Attempt, Routing, Terms, Won } from "./routed.js";
 
 /** Time limits for a page of a gap. A crowd that goes direct fetches what its homes would share. */
 const GAP_PATIENCE = 1.5;
 
-export class GroupRouter {
+export class GroupRouter implements Routing {
   readonly errands: Errands;
   readonly corroboration: Corroboration;
   private readonly id: number;
@@ -28,6 +29,7 @@ export class GroupRouter {
     readonly directory: Directory,
     readonly askTime: Attempt<unknown>,
     readonly guessTime: () => number,
+    readonly carryIfUnserved: () => Promise<void>,
   ) {
     this.id = user.dispatcher.add(this);
     this.errands = new Errands(this);

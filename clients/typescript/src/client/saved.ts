@@ -9,13 +9,13 @@ import { Head } from "../wire/entries.js";
 import { Statement } from "../wire/frames.js";
 import { ChainPart, Hint } from "../wire/records.js";
 import { Hash, Key, signed } from "../wire/state.js";
-import { Silence } from "./corroboration.js";
 import { SavedLosses } from "./losses.js";
 import { Cursor, cursorAt } from "./progress.js";
 import { Held } from "./receipts.js";
 import { SavedErased } from "./record/erased.js";
 import { SavedRecord } from "./record/record.js";
 import { ReleasedLists, recordOf } from "./record/released.js";
+import { Silence } from "./silence.js";
 import { SavedTrail } from "./trail.js";
 
 const VERSION = 7;

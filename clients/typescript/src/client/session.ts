@@ -17,20 +17,19 @@ import type { TailMode, Window } from "../wire/requests.js";
 import type { Hash } from "../wire/state.js";
 import type { Courier } from "./courier/courier.js";
 import type { GroupCursors, SessionCursors } from "./cursors.js";
-import type { Directory, User } from "./directory.js";
 import type { Erasures } from "./erasures.js";
 import { Blocked, Declined, Forked, Full, Incompatible, isOutdated, Refused, Unreachable } from "./errors.js";
-import type { Terms, Won } from "./exchange.js";
+import type { Event } from "./events.js";
 import { LostRanges } from "./lost-ranges.js";
 import { newestOf } from "./newest.js";
 import { OfferWatch } from "./offer-watch.js";
+import type { ReadingParts } from "./parts.js";
 import { type Cursor, cursorAfter, cursorAt, isDue, left, pageMode, renumbered } from "./progress.js";
-import type { GroupReader } from "./reader.js";
-import type { Reply, Requester } from "./requester.js";
+import type { Reply } from "./requester.js";
+import type { Terms, Won } from "./routed.js";
 import { beforePurged, lacking, lastWithheld, PURGES_MAX, trimmed } from "./screens.js";
 import { SpotChecks } from "./spot-check.js";
 import { type Start, startOf } from "./start.js";
-import type { Keeper } from "./store.js";
 import { type Text, textsOf } from "./texts.js";
 import { backoffMs, sleep, within } from "./timing.js";
 
@@ -38,52 +37,6 @@ import { backoffMs, sleep, within } from "./timing.js";
 const GAP_SLOTS = { least: 16, most: 200, together: 256 };
 /** More than the statuses and the usual chain that come before an answer. */
 const ANSWER_BYTES_MIN = 4096;
-
-export type Event =
-  /** First, and after each reconnect: all of the user's streams. */
-  | { readonly kind: "Snapshot"; readonly snapshot: Snapshot }
-  /** A first screen, a gap or the tail. Each position comes once and in order. */
-  | {
-      readonly kind: "Commits";
-      readonly stream: Hash;
-      readonly commits: readonly Commit[];
-      /**
-       * In a light session, the changes of settings and the user's removal that follow a skip. They are
-       * not in `commits`, since a later full session delivers them in their turn.
-       */
-      readonly notices: readonly Commit[];
-      /** The position after the last that the session has now passed. */
-      readonly end: Position;
-      readonly state: StreamState;
-    }
-  /** With `newestFirst`, the newest messages of a long gap, ahead of it. They come again as `Commits`, in their turn. */
-  | { readonly kind: "Newest"; readonly stream: Hash; readonly commits: readonly Commit[] }
-  /** Everything up to the last snapshot has been delivered. */
-  | { readonly kind: "CaughtUp" }
-  /** The user has left it or no longer follows it, or the next snapshot has it as `disputed`. */
-  | { readonly kind: "StreamRemoved"; readonly stream: Hash }
-  /**
-   * The group has gone on from a copy, by a declared loss. Whatever this stream has delivered in `start..end`, if
-   * anything, is no longer part of it. `Group.lost()` lists the user's own. Every loss is told, even one that took
-   * nothing. Unless it `isCertain`, the user is out of the stream, and cannot learn which of those are saved.
-   */
-  | {
-      readonly kind: "Lost";
-      readonly stream: Hash;
-      readonly start: Position;
-      readonly end: Position;
-      readonly isCertain: boolean;
-    }
-  /** The group has a new authority: `chain.current`. */
-  | { readonly kind: "Handoff"; readonly chain: Chain }
-  /** The authority cannot be reached, by the home's word or for a spot check, or can again. The tail stays open. */
-  | { readonly kind: "Reachable"; readonly isReachable: boolean }
-  /** The user's `offers()` have changed, or they had some at the last snapshot. */
-  | { readonly kind: "Offers" }
-  /** The list of channels has changed since the session last showed the group's state. See `listChannels`. */
-  | { readonly kind: "Channels" }
-  /** The tail broke, or could not be opened. It is being tried again. */
-  | { readonly kind: "Reconnecting"; readonly cause: unknown };
 
 export interface View {
   /**
@@ -99,13 +52,8 @@ export interface View {
   readonly signal?: AbortSignal;
 }
 
-export interface GroupParts {
-  readonly user: User;
-  readonly directory: Directory;
-  readonly requester: Requester;
-  readonly reader: GroupReader;
+export interface GroupParts extends ReadingParts {
   readonly cursors: GroupCursors;
-  readonly keeper: Keeper;
   readonly courier: Courier;
   readonly erasures: Erasures;
   /** Is told that a session has reached the authority. */

@@ -11,7 +11,7 @@ import type { Head } from "../wire/entries.js";
 import type { Statement } from "../wire/frames.js";
 import type { Hash } from "../wire/state.js";
 import { Forked, Unreachable, Withheld } from "./errors.js";
-import type { GroupParts } from "./session.js";
+import type { ReadingParts } from "./parts.js";
 
 /** How long a tail has to bring what a check showed. Only waiting for it counts, so a slow reader blames nobody. */
 const GRACE_MS = 10_000;
@@ -48,7 +48,7 @@ export class SpotChecks {
   private lapse: { readonly at: number; isChecked: boolean } | null = null;
 
   constructor(
-    private readonly parts: GroupParts,
+    private readonly parts: ReadingParts,
     private readonly wake: () => void,
   ) {
     [this.dueAt, this.earlyAt] = [this.nextDue(), this.nextEarly()];

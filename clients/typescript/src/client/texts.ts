@@ -4,7 +4,7 @@ import type { Commit } from "../verify/slots.js";
 import type { Position } from "../wire/numbers.js";
 import type { Hash, Key } from "../wire/state.js";
 import type { SessionCursors } from "./cursors.js";
-import type { Event } from "./session.js";
+import type { Event } from "./events.js";
 import type { Keeper } from "./store.js";
 
 export interface Text {

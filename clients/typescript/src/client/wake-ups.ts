@@ -9,7 +9,7 @@ import type { Watch } from "../wire/requests.js";
 import { type Hash, ZERO } from "../wire/state.js";
 import type { User } from "./directory.js";
 import { Refused } from "./errors.js";
-import type { Group } from "./group.js";
+import type { GroupReads } from "./parts.js";
 import type { GroupParts } from "./session.js";
 import { soleCall } from "./sole-call.js";
 import { never } from "./timing.js";
@@ -21,7 +21,12 @@ function homeOf({ home }: User) {
   return home;
 }
 
-export async function watch(group: Group, parts: GroupParts, wanted: readonly Hash[], offers: boolean): Promise<Watch> {
+export async function watch(
+  group: GroupReads,
+  parts: GroupParts,
+  wanted: readonly Hash[],
+  offers: boolean,
+): Promise<Watch> {
   const [home, streams] = [homeOf(parts.user).server, [...new Set(wanted)].sort()];
   const { value, hangUp } = await parts.requester.ask(
     { kind: "Check", held: ZERO, channels: streams.filter(isChannel) },

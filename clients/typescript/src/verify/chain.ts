@@ -9,28 +9,12 @@ import { Evidence } from "../wire/evidence.js";
 import { isCritical } from "../wire/extensions.js";
 import type { Card, CarriedBranch, ChainPart, ChainRecord, Overruling } from "../wire/records.js";
 import { type Hash, type Key, RECORD_VERSION, type Signed } from "../wire/state.js";
-import { isWeak, overrulingOf, type Provisions, type Signatures, settlementOf, stepOf } from "./records.js";
+import type { ChainView, Contest, Provisions, Tenure } from "./chain-view.js";
+import { isWeak, overrulingOf, type Signatures, settlementOf, stepOf } from "./records.js";
 import { admitsSettlement, leaves, recordsOf, roomForBranches } from "./settlement.js";
 import { type Verified, verified } from "./verified.js";
 
-/** One server's term as the authority. `key` signs its statements. */
-export interface Tenure {
-  readonly number: number;
-  readonly server: Key;
-  readonly key: Key;
-  /** The group's owner when it began. */
-  readonly owner: Key;
-  /** The hash of the record that began it. Only this names it: a dishonest predecessor can make another with the same
-   * number, and even with the same key. */
-  readonly record: Hash;
-  /** The latest loss number up to this tenure, or 0. */
-  readonly loss: number;
-  /** If it began with a loss, the time of the copy that it went on from. */
-  readonly copied: number | null;
-}
-
-/** How another chain of the same group compares with one's own. */
-export type Contest = "Known" | "Longer" | "Wins" | "Loses" | "Undecided";
+export type { Contest, Tenure };
 
 /** The version of a charter that also gives the standing order. */
 export const STANDING_CHARTER_VERSION = 2;
@@ -44,7 +28,7 @@ export interface Rival {
 }
 
 /** A group's authority chain. One exists only if all its records verified, and it never changes. */
-export class Chain {
+export class Chain implements ChainView {
   private constructor(
     readonly group: Hash,
     readonly records: readonly ChainRecord[],

@@ -4,7 +4,7 @@
 import { hash } from "../rules/hashes.js";
 import type { ChainRecord } from "../wire/records.js";
 import type { Hash, Key } from "../wire/state.js";
-import type { Chain } from "./chain.js";
+import type { ChainView } from "./chain-view.js";
 import { isWeak, overrulingOf, settlementOf } from "./records.js";
 
 /** The hashes of what owners have signed for `records`. One order can make any number of records. */
@@ -28,12 +28,12 @@ export function keysNamedBy(record: ChainRecord): readonly Key[] {
 }
 
 /** Every key that has been the owner key, in order. */
-function ownerKeys(chain: Chain): Key[] {
+function ownerKeys(chain: ChainView): Key[] {
   return chain.records.flatMap(keysNamedBy).filter((key, at, all) => key !== all[at - 1]);
 }
 
 /** The owner keys that `chain` has had after all those of `other`. Null unless it has had those first. */
-export function laterKeys(chain: Chain, other: Chain): Key[] | null {
+export function laterKeys(chain: ChainView, other: ChainView): Key[] | null {
   const [keys, first] = [ownerKeys(chain), ownerKeys(other)];
   return first.every((key, at) => key === keys[at]) ? keys.slice(first.length) : null;
 }
@@ -42,7 +42,7 @@ export function laterKeys(chain: Chain, other: Chain): Key[] | null {
  * Whether the owner of `chain` may settle `other`: she is its owner too, or its owner has passed the group on in `chain`.
  * Unless a loss has raced, or one order made both, a tenure has signed twice, and may have kept that change back.
  */
-export function speaksFor(chain: Chain, other: Chain): boolean {
+export function speaksFor(chain: ChainView, other: ChainView): boolean {
   const fork = chain.partsFrom(other);
   const isRace = fork !== null && [chain, other].some((it) => it.records[fork]?.kind === "Loss");
   const last = ordersOf(other.records).at(-1);
@@ -54,7 +54,7 @@ export function speaksFor(chain: Chain, other: Chain): boolean {
 }
 
 /** Whether a server on `chain` must give no more receipts, once it is shown `rival`. */
-export function yieldsTo(chain: Chain, rival: Chain): boolean {
+export function yieldsTo(chain: ChainView, rival: ChainView): boolean {
   const [contest, fork] = [chain.contest(rival), chain.partsFrom(rival)];
   if (contest !== "Undecided" || fork === null) return contest === "Longer" || contest === "Wins";
   const isOutranked = rank(rival, fork) > rank(chain, fork);
@@ -63,12 +63,12 @@ export function yieldsTo(chain: Chain, rival: Chain): boolean {
 }
 
 /** Whether a settlement would let `chain` be served again, or move the readers of `rival`. */
-export function isInDispute(chain: Chain, rival: Chain): boolean {
+export function isInDispute(chain: ChainView, rival: ChainView): boolean {
   return chain.contest(rival) === "Undecided" && (yieldsTo(chain, rival) || speaksFor(chain, rival));
 }
 
 /** Whether the present owner key has signed a settlement from the record `fork` on. */
-function isSettledSince(chain: Chain, fork: number): boolean {
+function isSettledSince(chain: ChainView, fork: number): boolean {
   let signer: Key | undefined;
   return chain.records.some((record, at) => {
     signer = keysNamedBy(record).at(-1) ?? signer;
@@ -77,7 +77,7 @@ function isSettledSince(chain: Chain, fork: number): boolean {
 }
 
 /** Sorts as the rule compares: by settlement, last ordered loss, change of server, number of orders, and then hashes. */
-function rank(chain: Chain, fork: number): string {
+function rank(chain: ChainView, fork: number): string {
   const strong = chain.records.slice(fork).filter((record) => !isWeak(record));
   const loss = strong.findLast((record) => record.kind === "Loss")?.value.number ?? 0;
   const names = strong.flatMap((record) => (record.kind === "Loss" ? hash.record(record) : ordersOf([record])));

@@ -5,20 +5,10 @@ import { hash } from "../rules/hashes.js";
 import { type Claim, claimBy } from "../rules/keys.js";
 import type { ChainRecord, Entrustment, LossOrder, Overruling, Settlement } from "../wire/records.js";
 import { type Hash, type Key, RECORD_VERSION } from "../wire/state.js";
-import type { Chain, Tenure } from "./chain.js";
+import type { ChainView, Provisions, Tenure } from "./chain-view.js";
 
 /** How far a loss number may be above its record's index. */
 const LOSS_LEAD_MAX = 7168;
-
-/** What a chain's owners have provided for. */
-export interface Provisions {
-  /** The key that signs for the owner in the chain: their first, or their recovery key. */
-  readonly owner_key: Key;
-  /** Whether the last tenure's server may declare a loss by itself, while there is no standby. */
-  readonly has_standing_order: boolean;
-  /** The server that keeps a copy, from which the owner can have the group rescued. */
-  readonly standby: Key | null;
-}
 
 /** The signatures of one record, to be checked once every link has been. */
 export type Signatures = () => Claim[];
@@ -49,12 +39,12 @@ export function settlementOf(record: ChainRecord): Settlement | null {
 const LASTING_ORDER_VERSION = 2;
 
 /** The order that would let `server` declare a loss after `chain`. */
-export function plainLossOrder({ group, lastStrong }: Chain, server: Key): LossOrder {
+export function plainLossOrder({ group, lastStrong }: ChainView, server: Key): LossOrder {
   return { version: RECORD_VERSION, group, after: lastStrong, server, overrules: null, settles: null };
 }
 
 /** The order that would let the standby rescue the group after any records, until it is dismissed or the owner key changes. */
-export function lastingLossOrder(chain: Chain): LossOrder | null {
+export function lastingLossOrder(chain: ChainView): LossOrder | null {
   const server = chain.provisions.standby;
   let appointment: ChainRecord | null = null;
   for (const record of chain.records) {
@@ -68,13 +58,13 @@ export function lastingLossOrder(chain: Chain): LossOrder | null {
 }
 
 /** The owner who gives `order` after `chain`, and the key that signs for her. */
-export function giverOf(order: LossOrder | undefined, chain: Chain): { owner: Key; owner_key: Key } {
+export function giverOf(order: LossOrder | undefined, chain: ChainView): { owner: Key; owner_key: Key } {
   const owner_key = order?.settles?.owner_keys.at(-1) ?? chain.provisions.owner_key;
   return order?.overrules ?? { owner: order?.settles?.owner ?? chain.owner, owner_key };
 }
 
 /** What `record` does as the next of `chain`. */
-export function stepOf(chain: Chain, record: ChainRecord): Step {
+export function stepOf(chain: ChainView, record: ChainRecord): Step {
   check(record.kind !== "Genesis" && record.kind !== "Later", "Chain.Link");
   if (record.kind === "Handoff") return handoff(chain, record);
   if (record.kind === "Loss") return loss(chain, record);
@@ -88,7 +78,7 @@ export function stepOf(chain: Chain, record: ChainRecord): Step {
   return { named: change.value, signatures, owner, provisions: { ...provisions, owner_key: owner } };
 }
 
-function handoff({ provisions, tenures, current }: Chain, { succession, release }: Of<"Handoff">): Step {
+function handoff({ provisions, tenures, current }: ChainView, { succession, release }: Of<"Handoff">): Step {
   const { order, key } = succession.value;
   const { server, tenure } = order.value;
   check(tenure === tenures.length, "Chain.Link");
@@ -103,7 +93,7 @@ function handoff({ provisions, tenures, current }: Chain, { succession, release 
 }
 
 /** Whether `server` is the standby, or was that until a loss, and so may have what that has lost. */
-function isUndismissedStandby({ records }: Chain, server: Key): boolean {
+function isUndismissedStandby({ records }: ChainView, server: Key): boolean {
   let standby: Key | null = null;
   for (const record of records) {
     if (record.kind === "Loss" && standby === server) return true;
@@ -114,7 +104,7 @@ function isUndismissedStandby({ records }: Chain, server: Key): boolean {
 }
 
 /** The claim that `word` was given for `server`. Null if there is none. */
-function entrusting(chain: Chain, server: Key, word: Entrustment): Claim | null {
+function entrusting(chain: ChainView, server: Key, word: Entrustment): Claim | null {
   if (word.kind === "None") return null;
   const records = word.kind === "Last" ? chain.records : chain.records.slice(0, word.records);
   const begun = records.filter(({ kind }) => kind === "Genesis" || kind === "Handoff" || kind === "Loss").length;
@@ -127,7 +117,7 @@ function entrusting(chain: Chain, server: Key, word: Entrustment): Claim | null 
   return [giver.key, hash.entrustment(handoff), word.kind === "Last" ? word.value : word.signature];
 }
 
-function loss(chain: Chain, record: Of<"Loss">): Step {
+function loss(chain: ChainView, record: Of<"Loss">): Step {
   const { provisions, tenures, current } = chain;
   const { tenure, server, key, number, copied, order, entrustment } = record.value;
   const entrusted = entrusting(chain, server, entrustment);
@@ -160,7 +150,7 @@ function loss(chain: Chain, record: Of<"Loss">): Step {
   };
 }
 
-function amended({ provisions, current }: Chain, { amendment, consent, witness }: Of<"Amendment">): Step {
+function amended({ provisions, current }: ChainView, { amendment, consent, witness }: Of<"Amendment">): Step {
   const { change } = amendment.value;
   const consenter = change.kind === "Standby" ? change.value : null;
   check((consenter === null) === (consent === null), "Chain.Link");

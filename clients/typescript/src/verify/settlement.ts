@@ -5,7 +5,7 @@ import { LIMITS } from "../rules/limits.js";
 import { decode, encode, list } from "../wire/bcs.js";
 import { type CarriedBranch, ChainRecord, type Settlement } from "../wire/records.js";
 import type { Hash } from "../wire/state.js";
-import type { Chain } from "./chain.js";
+import type { ChainView } from "./chain-view.js";
 import { keysNamedBy, laterKeys, ordersOf, speaksFor } from "./disputes.js";
 import { overrulingOf, settlementOf } from "./records.js";
 
@@ -13,12 +13,12 @@ import { overrulingOf, settlementOf } from "./records.js";
 const ROOM_DIVISOR = 4;
 
 interface Forked {
-  readonly rival: Chain;
+  readonly rival: ChainView;
   readonly fork: number;
 }
 
 /** What keeps `chain` and leaves `others`. If the group has been passed on there, it makes the newest owner that of `chain`. */
-export function settlementFor(chain: Chain, others: readonly Chain[]): Settlement {
+export function settlementFor(chain: ChainView, others: readonly ChainView[]): Settlement {
   const rivals = others.flatMap((rival) => {
     const fork = chain.partsFrom(rival);
     const keys = (speaksFor(rival, chain) && !speaksFor(chain, rival) && laterKeys(rival, chain)) || [];
@@ -36,7 +36,7 @@ export function settlementFor(chain: Chain, others: readonly Chain[]): Settlemen
 }
 
 /** Those of `rivals` since their forks, and what those had left. The rivals take turns, each from its end. */
-function ordersToLeave(chain: Chain, rivals: readonly Forked[]): Hash[] {
+function ordersToLeave(chain: ChainView, rivals: readonly Forked[]): Hash[] {
   const all = rivals.flatMap(({ rival, fork }) => {
     const records = rival.records.slice(fork);
     return [...[...ordersOf(records).reverse(), ...settlementsIn(records).flatMap((it) => it.left)].entries()];
@@ -46,7 +46,7 @@ function ordersToLeave(chain: Chain, rivals: readonly Forked[]): Hash[] {
 }
 
 /** Each of `rivals` that has the owner key of `newest`: whole, or else as far as it came to that key. */
-function branchesToCarry(chain: Chain, rivals: readonly Forked[], newest: Chain): CarriedBranch[] {
+function branchesToCarry(chain: ChainView, rivals: readonly Forked[], newest: ChainView): CarriedBranch[] {
   let room = Math.floor(roomForBranches(chain) / ROOM_DIVISOR);
   return rivals.flatMap(({ rival, fork }) => {
     const fits = encode(list(ChainRecord), rival.records.slice(fork)).length <= room / rivals.length;
@@ -61,9 +61,9 @@ function branchesToCarry(chain: Chain, rivals: readonly Forked[], newest: Chain)
 
 /** Whether the record after `chain` may have `settlement`. `verify` makes a rival of a branch that it carries. */
 export function admitsSettlement(
-  chain: Chain,
+  chain: ChainView,
   { left, carried, owner, owner_keys }: Settlement,
-  verify: (branch: CarriedBranch) => Chain | null,
+  verify: (branch: CarriedBranch) => ChainView | null,
 ): boolean {
   if (left.length > roomForOrders(chain) || bytesOf(carried) > roomForBranches(chain)) return false;
   const [rivals, signer] = [carried.map(verify), owner_keys.at(-1) ?? chain.provisions.owner_key];
@@ -74,7 +74,7 @@ export function admitsSettlement(
 }
 
 /** Whether `settlement` leaves `rival`, as far as that is signed for, and may. `upToIt` gives the chain that ends with it. */
-export function leaves(settlement: Settlement, rival: Chain, upToIt: () => Chain): boolean {
+export function leaves(settlement: Settlement, rival: ChainView, upToIt: () => ChainView): boolean {
   const last = ordersOf(rival.records).at(-1);
   return !!last && settlement.left.includes(last) && (carries(settlement, last) || speaksFor(upToIt(), rival));
 }
@@ -90,7 +90,7 @@ export function recordsOf(branch: CarriedBranch): readonly ChainRecord[] {
 }
 
 /** Whether a link that names `record` may lead to `chain`: it has that, or its owner has left that for it. */
-export function goesOnFrom(chain: Chain | null, record: Hash): boolean {
+export function goesOnFrom(chain: ChainView | null, record: Hash): boolean {
   const isLeftBy = (it: ChainRecord): boolean =>
     branchesIn([it]).some((branch) => recordsOf(branch).some((left) => hash.record(left) === record || isLeftBy(left)));
   return chain !== null && (chain.has(record) || chain.records.some(isLeftBy));
@@ -101,11 +101,11 @@ function branchesIn(records: readonly ChainRecord[]): CarriedBranch[] {
 }
 
 /** The bytes of other branches that the next records may carry. */
-export function roomForBranches({ records }: Chain): number {
+export function roomForBranches({ records }: ChainView): number {
   return LIMITS.overruledBytes - bytesOf(branchesIn(records));
 }
 
-function roomForOrders({ records }: Chain): number {
+function roomForOrders({ records }: ChainView): number {
   return LIMITS.leftOrders - settlementsIn(records).reduce((sum, it) => sum + it.left.length, 0);
 }
 

@@ -8,7 +8,6 @@ import { erasesMuch, needsOwner } from "../rules/moderation.js";
 import type { Addressed, Entry } from "../wire/entries.js";
 import type { Hash, Key, Member, Policy } from "../wire/state.js";
 import type { Chain } from "./chain.js";
-import type { Linked } from "./slots.js";
 
 /** Only the tenure signs a circle's succession, so it comes with grounds that members have signed. */
 type Ground = `${"Invited" | "Joined" | "Gone"} ${Key}`;
@@ -118,7 +117,7 @@ export function checkWarrants(
   chain: Chain,
   stream: Hash,
   reader: Member | null,
-  commits: readonly Linked[],
+  commits: readonly { readonly entry: Entry | null }[],
   warrants: readonly Entry[],
 ): Addressed[] {
   const [isCircle, first] = [stream !== chain.group && !isChannel(stream), firstPolicy(chain, stream)];

@@ -8,11 +8,13 @@ import { LIMITS } from "../../rules/limits.js";
 import { newest } from "../../rules/window.js";
 import type { Receipt } from "../../verify/statement.js";
 import type { Refusal } from "../../wire/frames.js";
+import type { Erasures } from "../erasures.js";
 import { LostRemovals, OverQuota, Unreachable } from "../errors.js";
+import type { ReadingParts } from "../parts.js";
 import { deadlineOf, type Item, isCreation, isSigned, sizeBytes, unsigned } from "../record/item.js";
 import { epochOf } from "../record/kinds.js";
 import { afterQuota, afterRefusal, batchLength } from "../record/rules.js";
-import type { GroupParts } from "../session.js";
+import type { SpotChecks } from "../spot-check.js";
 import { never } from "../timing.js";
 import { type Review, Reviewer } from "./review.js";
 import type { Scope } from "./scope.js";
@@ -24,10 +26,16 @@ const BATCHES_AT_ONCE = 4;
 /** Rounds in a row that settle no item. One may bring the time, one an epoch, one a turn and one a numbering. */
 const IDLE_ROUNDS_MAX = 5;
 
+interface Parts extends ReadingParts {
+  readonly erasures: Erasures;
+  readonly spotChecks?: SpotChecks;
+  hastenOutbox(): void;
+}
+
 export class Courier {
   private readonly reviewer: Reviewer;
 
-  constructor(private readonly parts: GroupParts) {
+  constructor(private readonly parts: Parts) {
     this.reviewer = new Reviewer(parts);
   }
 

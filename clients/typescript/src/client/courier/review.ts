@@ -4,12 +4,13 @@ import { tightensHistory } from "../../rules/entry.js";
 import type { Snapshot, StreamView } from "../../verify/snapshot.js";
 import type { Position } from "../../wire/numbers.js";
 import type { Hash } from "../../wire/state.js";
+import type { Erasures } from "../erasures.js";
 import { Unreachable } from "../errors.js";
+import type { ReadingParts } from "../parts.js";
 import { smaller } from "../progress.js";
 import { deadlineOf, type Item, isErasure, isSigned, isWaiting, meant, unsigned } from "../record/item.js";
 import { epochOf } from "../record/kinds.js";
 import { afterSearch } from "../record/rules.js";
-import type { GroupParts } from "../session.js";
 import { never } from "../timing.js";
 import type { Scope } from "./scope.js";
 
@@ -35,11 +36,15 @@ function shows({ storedMember, numbering }: StreamView, position: Position): boo
   return storedMember.floor <= numbering.index(position);
 }
 
+interface Parts extends ReadingParts {
+  readonly erasures: Erasures;
+}
+
 export class Reviewer {
   /** How far each lost write has been searched for. */
   private readonly searched = new Map<Hash, { breaks: number; stream: Hash; next: Position }>();
 
-  constructor(private readonly parts: GroupParts) {}
+  constructor(private readonly parts: Parts) {}
 
   async review(scope: Scope): Promise<Review> {
     const { keeper, reader, directory } = this.parts;

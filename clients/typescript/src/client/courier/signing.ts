@@ -6,22 +6,22 @@ import { newest } from "../../rules/window.js";
 import type { Addressed, Entry } from "../../wire/entries.js";
 import type { Refusal } from "../../wire/frames.js";
 import type { Hash } from "../../wire/state.js";
+import type { ReadingParts } from "../parts.js";
 import { smaller } from "../progress.js";
 import { survivors } from "../purges.js";
 import { type Item, isCreation, meant, type Status } from "../record/item.js";
 import { epochOf, mayNameEpoch } from "../record/kinds.js";
 import { isSameContent } from "../record/rules.js";
-import type { GroupParts } from "../session.js";
 import { never } from "../timing.js";
 
 /** A position that `stream` has reached. */
-export function headPosition({ reader, requester }: GroupParts, stream: Hash): bigint {
+export function headPosition({ reader, requester }: ReadingParts, stream: Hash): bigint {
   const head = reader.heads.get(stream);
   const tenure = head && requester.chain?.tenures[head.tenure];
   return tenure ? requester.losses.positionOf(tenure, head) : 0n;
 }
 
-export async function sign(parts: GroupParts, item: Item, deadline: number, breaks: number): Promise<void> {
+export async function sign(parts: ReadingParts, item: Item, deadline: number, breaks: number): Promise<void> {
   const [{ record, fates }, content] = [parts.requester, meant(item)];
   if (!item.addressed || !content) return;
   // It ended with the key that made it.
@@ -52,20 +52,20 @@ export async function sign(parts: GroupParts, item: Item, deadline: number, brea
 }
 
 /** The refusal for an item whose user is out of its stream. If they came back just now, it would overtake what may be lost. */
-function overtaking({ reader, requester, directory }: GroupParts, { isPlain, stream }: Item): Status | null {
+function overtaking({ reader, requester, directory }: ReadingParts, { isPlain, stream }: Item): Status | null {
   const isUnseen = (it: Item) => !it.isPlain && it.stream === stream && requester.fates.of(it) === "Unseen";
   if (isPlain || reader.heads.has(stream) || !requester.record.all().some(isUnseen)) return null;
   return { kind: "Refused", refusal: reader.heads.has(directory.group) ? "NoAccess" : "NotMember" };
 }
 
-function signed({ user: { key }, directory: { group } }: GroupParts, to: Hash, draft: Entry): Addressed {
+function signed({ user: { key }, directory: { group } }: ReadingParts, to: Hash, draft: Entry): Addressed {
   const entry = { ...draft, annex: { ...draft.annex, signer: key.signerOf(draft.content, to === group) } };
   const stream = entry.content.kind === "Create" ? circleOf(group, entry) : to;
   return { stream, entry: { ...entry, signature: key.sign(entryDigest(group, stream, entry)) } };
 }
 
 /** The entry to sign, or what has become of a write that has none. */
-async function fit(parts: GroupParts, stream: Hash, entry: Entry): Promise<Entry | Status> {
+async function fit(parts: ReadingParts, stream: Hash, entry: Entry): Promise<Entry | Status> {
   const { requester, reader } = parts;
   const [{ chain, record }, numbering] = [requester, requester.losses.numbering(stream)];
   // An older numbering knows nothing of the latest positions.
@@ -94,7 +94,7 @@ async function fit(parts: GroupParts, stream: Hash, entry: Entry): Promise<Entry
 }
 
 /** Whether what `refusal` is about has changed since the item was signed. */
-export function isStale(parts: GroupParts, { addressed, landings }: Item, refusal: Refusal): boolean {
+export function isStale(parts: ReadingParts, { addressed, landings }: Item, refusal: Refusal): boolean {
   if (!addressed) return false;
   const [{ stream, entry }, { chain, losses }] = [addressed, parts.requester];
   if (refusal === "StaleChain" && entry.content.kind === "Create") return entry.annex.turn !== chain?.current.number;
