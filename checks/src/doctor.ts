@@ -3,6 +3,7 @@
 import { isInUse, type Model } from "./model.js";
 import { type Fact, only, SHORT_DIGITS } from "./record.js";
 import type { RuleName } from "./rules.js";
+import { keptPages, keptRemovals } from "./rules-channels.js";
 import { textsOf } from "./rules-texts.js";
 
 /** It changes `facts`, a copy of what `model` was made from. */
@@ -42,6 +43,12 @@ function queuedInLobby(facts: Fact[]) {
 function shownToALastApp(facts: Fact[]) {
   const { reader } = some(only(facts, "lastApp").find(({ isLight }) => !isLight));
   return some(only(facts, "shown").findLast((it) => it.reader === reader && it.slots.length > 0));
+}
+
+/** A visitor's page whose head no loss has taken. */
+function channelPage(facts: Fact[], history: Fact<"channel">["history"]) {
+  const { stream } = some(only(facts, "channel").find((it) => it.history === history));
+  return some(keptPages(facts).findLast(({ values, slots }) => values.stream === stream && slots.length > 2));
 }
 
 function drop(facts: Fact[], unwanted: readonly Fact[]): void {
@@ -213,6 +220,13 @@ export const DOCTORS: Record<RuleName, Doctor | Doctor[]> = {
       const { position } = contacts(facts);
       for (const slot of [-1, 0, -1, 0].map((offset) => some(slots[position + offset])))
         slots.push({ ...slot, position: slots.length });
+    },
+    function changeAHomeToEndALateLeave(facts) {
+      const [{ stream, slots }, { user }] = [groupWide(facts), some(only(facts, "knock")[0])];
+      const entry = { author: user, salt: stranger, deed: { kind: "SetHome", home: stranger } };
+      slots.push({ ...some(slots.at(-1)), position: slots.length, entry });
+      facts.push({ kind: "write", user, start: 0, end: 0, stream, salt: null, deed: { kind: "Leave" } });
+      facts.push({ kind: "knock", user, start: 1, end: 1e15, streams: [stream], latestS: 0 });
     },
     function leaveContactsOut(facts) {
       contacts(facts).entry = null;
@@ -404,6 +418,49 @@ export const DOCTORS: Record<RuleName, Doctor | Doctor[]> = {
   readersEndWithTheHistory(facts) {
     drop(facts, only(facts, "dropped"));
   },
+  channelsBeginAtTheJoin: [
+    (facts) => {
+      channelPage(facts, "SinceJoin").values.floor = 0;
+    },
+    (facts) => {
+      channelPage(facts, "SinceJoin").values.floor = 2 ** 62;
+    },
+    (facts) => {
+      channelPage(facts, "Full").values.floor = 1;
+    },
+  ],
+  channelPagesAreWhole(facts) {
+    channelPage(facts, "Full").slots.splice(1, 1);
+  },
+  channelsKeepToFloors(facts) {
+    const { user, values } = channelPage(facts, "SinceJoin");
+    const { deed } = some(only(facts, "write").find(({ stream, receipt }) => stream === values.stream && receipt));
+    some(only(facts, "wire").find((wire) => wire.user === user)).marks.push(some(deed.mark));
+  },
+  aRemovalEndsEveryChannel: [
+    (facts) => {
+      some(keptRemovals(facts)[0]).answers.push("served");
+    },
+    (facts) => {
+      const { user } = some(keptRemovals(facts)[0]);
+      const marks = [some(only(facts, "write").findLast(({ deed }) => deed.mark)?.deed.mark)];
+      facts.push({ kind: "wire", user, start: 0, end: 1e15, lane: "live", marks, circles: [] });
+    },
+  ],
+  crowdsGetInOnce: [
+    (facts) => {
+      // A run in which nobody was told of overload has shown nothing of it.
+      some(only(facts, "entrant").find(({ words }) => words.includes("Overloaded") || words.includes("Busy"))).isIn =
+        false;
+    },
+    (facts) => {
+      const [{ slots }, users] = [groupWide(facts), new Set(only(facts, "entrant").map(({ user }) => user))];
+      slots.push(some(slots.find(({ entry }) => users.has(entry?.author ?? ""))));
+    },
+    (facts) => {
+      Object.assign(some(only(facts, "entrant")[0]), { user: stranger, start: 1e15, end: 1e15 });
+    },
+  ],
   outboxesLandEachItemOnce(facts) {
     const { slots } = some(only(facts, "history")[0]);
     slots.push({

@@ -3,7 +3,7 @@
 const SNAPSHOT = 2;
 const PROBLEM = 7;
 const STATUS = 8;
-const STATUSES = ["Waiting", "Idle", "UpstreamDown", "Check", "CutOff"];
+const STATUSES = ["Waiting", "Idle", "UpstreamDown", "Check", "CutOff", "Overloaded", "Congested"];
 const PROBLEMS =
   "Busy Unavailable UnknownGroup NotRegistered HandleTaken NotAllowed BadRequest Stopped Full Blocked OverQuota BadToken Overtaken OlderCopy HistoryLost".split(
     " ",

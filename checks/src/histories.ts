@@ -4,8 +4,9 @@ import type { Slot } from "./record.js";
 import type { User, World } from "./user.js";
 
 /** Notes each stream's final history, and has the command line audit it. */
-export async function readEverything({ group, circles, note }: World, owner: User, profile: string): Promise<void> {
-  for (const stream of [group, ...circles]) {
+export async function readEverything(world: World, owner: User, profile: string): Promise<void> {
+  const { group, circles, channels = [], note } = world;
+  for (const stream of [group, ...circles, ...channels]) {
     const nowS = Date.now() / 1000;
     const slots: Slot[] = [];
     for await (const commits of owner.group.pages(stream)) slots.push(...commits.map(slotOf));

@@ -78,9 +78,11 @@ const PARTS = [
   "replays",
   "aftermaths",
   "zones",
+  "mixed",
   ...OF_APPS,
 ];
-const TAKE_CUTS = ["faults", "losses", "rescues", "partitions", ...OF_APPS];
+const NEED_CUTS = ["partitions", "mixed"];
+const TAKE_CUTS = ["faults", "losses", "rescues", ...NEED_CUTS, ...OF_APPS];
 
 const { values, positionals } = parseArgs({
   allowPositionals: true,
@@ -109,8 +111,9 @@ const parts = older
     ? positionals
     : values.cuts
       ? TAKE_CUTS
-      : PARTS.filter((it) => it !== "partitions");
-if (parts.includes("partitions") && !values.cuts) throw new RangeError("partitions needs --cuts");
+      : PARTS.filter((it) => !NEED_CUTS.includes(it));
+if (parts.some((it) => NEED_CUTS.includes(it)) && !values.cuts)
+  throw new RangeError(`${NEED_CUTS.join(" and ")} need --cuts`);
 if (values.cuts && !parts.every((part) => TAKE_CUTS.includes(part)))
   throw new RangeError(`only ${TAKE_CUTS.join(", ")} take --cuts`);
 if (values.cuts && !hasOwnNetwork) await rerunInOwnNetwork();
@@ -128,6 +131,7 @@ const PLANS: Record<string, (root: string, record: string) => Promise<void>> = {
   replays: (root, record) => start("replays.ts", { root, record }).ended,
   aftermaths: (root, record) => start("aftermaths.ts", { root, record, seed, seconds }).ended,
   zones: (root, record) => start("zones.ts", { root, record, seed, seconds }).ended,
+  mixed: (root, record) => start("mixed.ts", { root, record, seed, seconds }).ended,
   upgrade: (root, record) => upgrade(root, recorder(record), new Dice(seed), older ?? ""),
 };
 for (const part of OF_APPS)

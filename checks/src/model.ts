@@ -75,6 +75,9 @@ function refusalAtAnyTurn(
   if (PROFILES.includes(kind)) return inCircle ? "Misplaced" : null;
   if (rank(author) < (LEAST_RANK[kind] ?? 1)) return "NotAllowed";
   if (kind === "Purge" && deed.isAcrossJump) return "NoSuchTarget";
+  // No load renames a group, so its name is always from position 0.
+  if (kind === "Purge" && !inCircle && deed.ranges?.some(([start, end]) => start === 0 && end === 1))
+    return "NotAllowed";
   if (kind === "Offer") return roster.has(user) ? "AlreadyMember" : bans.has(user) ? "Banned" : null;
   if (kind === "Unban") return bans.has(user) ? null : "NoSuchTarget";
   if ((kind === "Kick" || kind === "SetRole") && !roster.has(user)) return "NoSuchTarget";

@@ -70,13 +70,13 @@ export function confined(inner: Transport, reaches: (server: string) => boolean)
 /** One cut after another, beside whatever else befalls the servers. */
 export async function harassNetwork(servers: readonly Server[], dice: Dice, note: Note, until: number): Promise<void> {
   for (; hasOwnNetwork && now() < until; await dice.pause(6000)) {
-    const server = dice.pick(servers.filter(({ replicas }) => replicas.length === 3));
+    const server = dice.pick(servers.filter(({ replicas }) => replicas.length >= 3));
     const others = servers.filter((it) => it !== server);
-    const [one, second, third] = dice.shuffled(server.replicas) as [Replica, Replica, Replica];
+    const [one, second, ...rest] = dice.shuffled(server.replicas) as [Replica, Replica, ...Replica[]];
     const sides = {
       "a replica and one fellow": [ipsOf(one), ipsOf(second)],
-      "a replica and both fellows": [ipsOf(one), ipsOf(second, third)],
-      "a replica and all else": [ipsOf(one), [CLIENTS, ...ipsOf(second, third, ...server.fronts, ...others)]],
+      "a replica and all fellows": [ipsOf(one), ipsOf(second, ...rest)],
+      "a replica and all else": [ipsOf(one), [CLIENTS, ...ipsOf(second, ...rest, ...server.fronts, ...others)]],
       "a replica and other servers": [ipsOf(one), ipsOf(...others)],
       "two servers": [ipsOf(server), ipsOf(dice.pick(others))],
       "a server and the clients": [ipsOf(dice.pick(servers)), [CLIENTS]],

@@ -1,16 +1,19 @@
 // A server whose replicas are added, removed and moved, by the steps of docs/replicas.md.
 
-import { readFileSync, writeFileSync } from "node:fs";
+import { existsSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
 import { parseHint } from "guildhall";
 import { reservePort } from "../../clients/typescript/test/ports.js";
 import { configOf, Replica, type Server, startServer } from "./cluster.js";
 import type { Dice } from "./dice.js";
-import { erase } from "./faults.js";
+import { erase, FAULTS } from "./faults.js";
 import { ipOf } from "./network.js";
 import { run } from "./program.js";
 import { type Note, now } from "./record.js";
 
+/** The promised 3 s, and what a busy machine may add. */
+const VOTE_OUT_MS = 6000;
 const HOSTS = 8;
 const TABLE = "\n[[replica]]";
 
@@ -28,8 +31,13 @@ export class Placement {
     this.voters = [...server.replicas];
   }
 
-  static async start(root: string, name: string, note: Note): Promise<Placement> {
-    const server = await startServer(root, name, 3, note);
+  static async start(
+    root: string,
+    name: string,
+    note: Note,
+    prepare?: (directory: string) => void,
+  ): Promise<Placement> {
+    const server = await startServer(root, name, 3, note, prepare);
     const [head = "", ...tables] = readFileSync(join(server.directory, "guildhall.toml"), "utf8").split(TABLE);
     const hosts = new Map(server.replicas.map((replica, at) => [replica, tables[at] ?? ""]));
     while (hosts.size < HOSTS) {
@@ -43,8 +51,8 @@ export class Placement {
     return new Placement(server, hosts, head, note);
   }
 
-  /** Draws other replicas, and runs `meanwhile` on those that stay. Replica 0 always does, for the old links. */
-  async change(dice: Dice, meanwhile: (staying: Replica[]) => Promise<unknown>): Promise<void> {
+  /** Draws other replicas, and strikes one of those that stay. Replica 0 always does, for the old links. */
+  async change(dice: Dice): Promise<void> {
     const [start, before] = [now(), this.server.replicas];
     const [first, ...others] = [...this.hosts.keys()] as [Replica, ...Replica[]];
     const voters = dice.pick([3, 5]);
@@ -57,7 +65,11 @@ export class Placement {
     this.note({ kind: "moved", server: parseHint(this.server.hint).server });
 
     for (const replica of after.filter((it) => !before.includes(it))) replica.start();
-    await Promise.all([this.arrange(), meanwhile(after.filter((it) => before.includes(it)))]);
+    const staying = after.filter((it) => before.includes(it));
+    await Promise.all([
+      this.arrange(),
+      dice.pause(500).then(() => this.strike(dice.pick(staying), dice, "in a change")),
+    ]);
     for (const replica of before.filter((it) => !after.includes(it))) {
       await replica.stop();
       await Promise.all([replica.data, `${replica.data}.old`].map(erase));
@@ -65,6 +77,27 @@ export class Placement {
     this.server.replicas = after;
     await Promise.all(after.map((replica) => replica.serving()));
     this.note({ kind: "fault", what: `change to ${voters} voters`, start, end: now() });
+  }
+
+  /** As many voters as may go silent. Another is struck, and must serve again before they are back. */
+  async outage(dice: Dice): Promise<void> {
+    const [struck, ...others] = dice.shuffled(this.voters) as [Replica, ...Replica[]];
+    const [dark, start] = [others.slice(0, others.length / 2), now()];
+    for (const replica of dark) replica.signal("SIGSTOP");
+    await sleep(VOTE_OUT_MS);
+    await this.strike(struck, dice, "in an outage");
+    await Promise.all(dark.map((replica) => replica.stop()));
+    for (const replica of dark) replica.start();
+    await Promise.all(dark.map((replica) => replica.serving()));
+    this.note({ kind: "fault", what: `outage of ${dark.length}`, start, end: now() });
+  }
+
+  private async strike(replica: Replica, dice: Dice, occasion: string): Promise<void> {
+    const older = existsSync(`${replica.data}.old`) ? "rollback" : "kill";
+    const [name, start] = [dice.pick(["kill", "drain", "pause", "wipe", older, older] as const), now()];
+    await FAULTS[name](replica, this.server, dice);
+    await replica.serving();
+    this.note({ kind: "fault", what: `${name} ${occasion}`, start, end: now() });
   }
 
   /** The manual says that the command can be repeated, which it must be if its replica was struck. */

@@ -183,6 +183,15 @@ interface LossKinds {
   dropped: { reader: string; stream: string; first: number; last: number };
 }
 
+/** What passers-by sent and got. Each has a new key, and enters once. */
+interface VisitorKinds {
+  channel: { stream: string; history: "Full" | "SinceJoin" };
+  /** The owner's kick or ban had its receipt by `end`. The `answers` are to the user's later calls in the channels. */
+  removal: { user: string; group: string; receipt: Place; end: number; answers: string[] };
+  /** One of a crowd, who repeated their join until it ended. `words` are the statuses and problems that came. */
+  entrant: Asked & { group: string; isIn: boolean; words: string[] };
+}
+
 /** What apps and thieves sent and got. A `reader` or a `store` is one saved state, through all its processes. */
 interface AppKinds {
   queued: Span & { store: string; stream: string; mark: string };
@@ -231,7 +240,15 @@ interface ReplayKinds {
   served: { setting: string; text: string };
 }
 
-interface Kinds extends AppKinds, ReplayKinds, StandbyKinds, LossKinds, LargeKinds, EdgeKinds, DishonestKinds {
+interface Kinds
+  extends AppKinds,
+    VisitorKinds,
+    ReplayKinds,
+    StandbyKinds,
+    LossKinds,
+    LargeKinds,
+    EdgeKinds,
+    DishonestKinds {
   /** With neither receipt nor refusal, the outcome is unknown. */
   write: Asked & { stream: string; salt: string | null; deed: Deed; receipt?: Place; refusal?: string };
   /** A join by a link to these `streams`, whatever came of it. It was judged by `latestS`, in Unix time, if at all. */

@@ -12,6 +12,19 @@ export function receipts(facts: readonly Fact[]) {
   );
 }
 
+export const CROWD_RULES = {
+  crowdsGetInOnce({ facts }, expect) {
+    const slots = only(facts, "history").flatMap((history) => history.slots);
+    const joins = slots.flatMap(({ entry }) => (entry?.deed.kind === "Join" ? entry.author : []));
+    const losses = only(facts, "loss");
+    for (const fact of only(facts, "entrant")) {
+      const commits = joins.filter((author) => author === fact.user).length;
+      const mayBeLost = losses.some(({ start, end }) => start <= fact.end && fact.start <= end);
+      expect(fact.isIn && (commits === 1 || (commits === 0 && mayBeLost)), { ...fact, commits });
+    }
+  },
+} satisfies Record<string, Rule>;
+
 export const LOSS_RULES = {
   backupsHoldWhatWasSaved({ facts }, expect) {
     const losses = only(facts, "loss");
@@ -51,7 +64,10 @@ export const LOSS_RULES = {
   },
   lossesOpenNothing({ facts, firstSent }, expect) {
     for (const { user, group, start } of only(facts, "latecomer")) {
-      const isDue = (write?: Fact<"write">) => !write || (write.stream === group && write.end > start);
+      const isOfChannel = ({ stream, end }: Fact<"write">) =>
+        only(facts, "channel").some((it) => it.stream === stream && (it.history === "Full" || end > start));
+      const isDue = (write?: Fact<"write">) =>
+        !write || (write.stream === group && write.end > start) || isOfChannel(write);
       for (const wire of only(facts, "wire"))
         if (wire.user === user)
           expect(wire.circles.length === 0 && wire.marks.every((mark) => isDue(firstSent.get(mark))), wire);

@@ -16,10 +16,11 @@ import {
   TAKE_TURNS,
 } from "./model.js";
 import { DEADLINE_S, type Fact, only, type Slot } from "./record.js";
+import { CHANNEL_RULES } from "./rules-channels.js";
 import { COPY_RULES, EDGE_RULES, SWITCH_RULES, UPGRADE_RULES } from "./rules-edges.js";
 import { LARGE_RULES } from "./rules-large.js";
 import { LIGHT_RULES } from "./rules-light.js";
-import { LOSS_RULES } from "./rules-losses.js";
+import { CROWD_RULES, LOSS_RULES } from "./rules-losses.js";
 import { PARTITION_RULES } from "./rules-partitions.js";
 import { REPLAY_RULES } from "./rules-replays.js";
 import { OPENING_RULES, TAIL_RULES } from "./rules-sessions.js";
@@ -104,6 +105,24 @@ function areContactsDue(stream: Stream, position: number, moved: readonly string
   if (deed.hasCard && deed.contacts !== last?.contacts && moved.includes(deed.server ?? "")) return true;
   const isNews = deed.contacts !== last?.contacts || !isNamedIn(stream.at(position - 2), deed.server);
   return earlier[0]?.home === deed.server && isNews;
+}
+
+/** A join ends the turn of a leave that had no final answer, by naming the member's home again. It must change nothing. */
+function endsLateLeave(facts: readonly Fact[], stream: Stream, { entry, position }: Slot): boolean {
+  if (entry?.deed.kind !== "SetHome" || entry.deed.home !== stream.at(position - 1).homes.get(entry.author))
+    return false;
+  const [after, before] = [stream.notBefore[position] ?? 0, stream.knownBy[position] ?? Infinity];
+  return only(facts, "write").some(
+    (leave) =>
+      leave.deed.kind === "Leave" &&
+      leave.user === entry.author &&
+      leave.stream === stream.history.stream &&
+      !leave.receipt &&
+      (leave.refusal ?? "NotMember") === "NotMember" &&
+      only(facts, "knock").some(
+        (knock) => knock.user === leave.user && leave.start < knock.end && knock.start < before && after < knock.end,
+      ),
+  );
 }
 
 const saved = {
@@ -360,14 +379,15 @@ const secret = {
     const unnoted = ["Create", "Invite", "Join"];
     for (const stream of streams.values()) {
       const { history, isCircle } = stream;
-      for (const { entry, position } of isCircle ? [] : history.slots) {
+      for (const slot of isCircle ? [] : history.slots) {
+        const { entry, position } = slot;
         if (!entry || ["Seal", "HandoffAborted", "Jump"].includes(entry.deed.kind)) continue;
         const sent = firstSent.get(entryName(entry));
         const isNamed = ({ group, server }: Fact<"standby">) =>
           entry.deed.kind === "Standby" && group === history.group && server === entry.deed.server;
         const hasCause =
           unnoted.includes(entry.deed.kind) || areContactsDue(stream, position, moved) || named.some(isNamed);
-        expect(sent ? sent.stream === history.stream : hasCause, { position, entry });
+        expect(sent ? sent.stream === history.stream : hasCause || endsLateLeave(facts, stream, slot), slot);
         // Nor may a circle be why a home's contacts are left out.
         const [{ home }, next] = [entry.deed, history.slots[position + 1]?.entry?.deed];
         if (home && !isNamedIn(stream.at(position - 1), home))
@@ -457,6 +477,8 @@ export const RULES = {
   ...COPY_RULES,
   ...LIGHT_RULES,
   ...LOSS_RULES,
+  ...CHANNEL_RULES,
+  ...CROWD_RULES,
   ...PARTITION_RULES,
   ...APP_RULES,
   ...STANDBY_RULES,
@@ -502,8 +524,9 @@ export const RULES_OF: Record<string, RuleName[]> = {
   ),
   aftermaths: OF_A_SMALL_GROUP,
   zones: OF_A_SMALL_GROUP,
-  rescues: [...names(LOSS_RULES), "noLiesOrCrashes"],
-  losses: [...names(LOSS_RULES), "noLiesOrCrashes"],
+  rescues: [...names(LOSS_RULES, CHANNEL_RULES), "noLiesOrCrashes"],
+  losses: [...names(LOSS_RULES, CHANNEL_RULES), "noLiesOrCrashes"],
+  mixed: [...names(LOSS_RULES, CHANNEL_RULES, CROWD_RULES), "noLiesOrCrashes"],
   // Both sides give receipts, and a settlement brings back what was listed as lost.
   partitions: [
     ...names(PARTITION_RULES),

@@ -26,6 +26,8 @@ import { type Asked, DEADLINE_S, type Note, now, type Row } from "./record.js";
 export interface World {
   group: string;
   circles: string[];
+  /** Every user follows them all. */
+  channels?: string[];
   /** The first link made. It names only the first server, so handoffs make it stale. */
   link: string;
   note: Note;
@@ -47,7 +49,10 @@ export function message(padding = 0): Content {
 }
 
 /** Faults may leave a request unanswered. Any other error is trouble. */
-export async function attempt(world: World, action: () => Promise<unknown>): Promise<void> {
+export async function attempt(
+  world: Pick<World, "note" | "mayBeFull" | "mayBeHeld">,
+  action: () => Promise<unknown>,
+): Promise<void> {
   try {
     await action();
   } catch (error) {
@@ -90,7 +95,7 @@ export class User {
       spotCheckAfterMs,
       ...(home ? { home: parseHint(home) } : {}),
     });
-    this.group = this.client.group(world.group, parseLink(world.link).hints);
+    this.group = this.withChannels(this.client.group(world.group, parseLink(world.link).hints));
   }
 
   get isFollowing(): boolean {
@@ -237,7 +242,7 @@ export class User {
   /** Stops, and comes back with only what an application would have stored. */
   async resume(): Promise<void> {
     await this.hangUp();
-    this.group = this.client.restore(this.group.save());
+    this.group = this.withChannels(this.client.restore(this.group.save()));
     await this.read(this.world.group, async (start) => this.follow(start, await this.group.resume(this.view)));
   }
 
@@ -251,6 +256,11 @@ export class User {
     this.world.note(
       this.view.mode === "Full" ? { kind: "lastReader", ...last, tapped: true } : { kind: "lastLightReader", ...last },
     );
+  }
+
+  private withChannels(group: Group): Group {
+    for (const channel of this.world.channels ?? []) group.followChannel(channel);
+    return group;
   }
 
   private follow(opened: number, session: Session): void {

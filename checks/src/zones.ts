@@ -1,17 +1,12 @@
 // Two authorities and a home change their replicas and lose zones, while a group is handed to and fro.
 
-import { existsSync } from "node:fs";
 import { join } from "node:path";
-import { setTimeout as sleep } from "node:timers/promises";
-import { type Replica, startServer } from "./cluster.js";
+import { startServer } from "./cluster.js";
 import { Dice } from "./dice.js";
-import { FAULTS, handOff, Saboteur } from "./faults.js";
+import { handOff, Saboteur } from "./faults.js";
 import { Placement } from "./placement.js";
 import { startLoad } from "./processes.js";
 import { now, recorder } from "./record.js";
-
-/** The promised 3 s, and what a busy machine may add. */
-const VOTE_OUT_MS = 6000;
 
 const { root, record, seed, seconds } = JSON.parse(process.argv[2] ?? "");
 const note = recorder(record);
@@ -22,34 +17,10 @@ const load = await startLoad("load.ts", { seed, record, profile: join(root, "own
 const until = now() + seconds * 1000;
 await new Saboteur(new Dice(seed), note, until).prepare([ember.server, frost.server, hearth.server]);
 
-async function strike({ server }: Placement, replica: Replica, dice: Dice, occasion: string): Promise<void> {
-  const older = existsSync(`${replica.data}.old`) ? "rollback" : "kill";
-  const [name, start] = [dice.pick(["kill", "drain", "pause", "wipe", older, older] as const), now()];
-  await FAULTS[name](replica, server, dice);
-  await replica.serving();
-  note({ kind: "fault", what: `${name} ${occasion}`, start, end: now() });
-}
-
-/** As many voters as may go silent. Another is struck, and must serve again before they are back. */
-async function outage(placement: Placement, dice: Dice): Promise<void> {
-  const [struck, ...others] = dice.shuffled(placement.voters) as [Replica, ...Replica[]];
-  const [dark, start] = [others.slice(0, others.length / 2), now()];
-  for (const replica of dark) replica.signal("SIGSTOP");
-  await sleep(VOTE_OUT_MS);
-  await strike(placement, struck, dice, "in an outage");
-  await Promise.all(dark.map((replica) => replica.stop()));
-  for (const replica of dark) replica.start();
-  await Promise.all(dark.map((replica) => replica.serving()));
-  note({ kind: "fault", what: `outage of ${dark.length}`, start, end: now() });
-}
-
 async function harass(placement: Placement, dice: Dice): Promise<void> {
   while (now() < until) {
-    await placement.change(dice, async (staying) => {
-      await dice.pause(500);
-      await strike(placement, dice.pick(staying), dice, "in a change");
-    });
-    await outage(placement, dice);
+    await placement.change(dice);
+    await placement.outage(dice);
   }
 }
 
