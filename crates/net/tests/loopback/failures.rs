@@ -174,13 +174,22 @@ async fn a_user_is_sent_each_answer_at_once() {
     assert!(tap.0.answers.load(SeqCst) > TRICKLE_BYTES / 4);
 }
 
+/// A fellow's calls in the thin framing, and in HTTP/2.
+const FRAMINGS: [(Lane, Route); 2] = [(Lane::Log, Route::Log), (Lane::Copy, Route::Replica)];
+
 #[tokio::test]
 async fn a_connection_that_is_busy_either_way_is_not_taken_for_dead() {
+    for (lane, route) in FRAMINGS {
+        stay_busy(lane, route).await;
+    }
+}
+
+async fn stay_busy(lane: Lane, route: Route) {
     let server = Server::start(Limits::default());
     let tap = Tap(Arc::new(Traffic { pause: Duration::from_millis(10), ..Traffic::default() }));
     let net = tap.net(NetOptions { dead_after: Duration::from_millis(600), ..peer(SEED) });
     // Each direction takes over two seconds, during which a pong would wait behind data.
-    let call = Call { lane: Lane::Log, route: Route::Log, ..server.call(vec![5; 3 << 20]) };
+    let call = Call { lane, route, ..server.call(vec![5; 3 << 20]) };
     assert_eq!(fetch(&net, call).await.map(|echo| echo.len()), Ok(3 << 20));
 }
 
@@ -225,18 +234,20 @@ async fn a_read_takes_a_new_connection_when_a_firewall_has_forgotten_the_idle_on
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn a_backlog_that_a_cut_makes_is_no_sign_of_life() {
+    for (lane, route) in FRAMINGS {
+        upload_into_a_cut(lane, route).await;
+    }
+}
+
+#[cfg(target_os = "linux")]
+async fn upload_into_a_cut(lane: Lane, route: Route) {
     use socket2::{SockFilter, SockRef};
     const RETURN: u16 = 6;
 
     let (server, firewall) =
         (Server::start(Limits::default()), listen(([127, 0, 0, 1], 0).into()).unwrap());
     let address: Arc<str> = firewall.local_addr().unwrap().to_string().into();
-    let call = |body: Vec<u8>| Call {
-        address: address.clone(),
-        lane: Lane::Log,
-        route: Route::Log,
-        ..server.call(body)
-    };
+    let call = |body: Vec<u8>| Call { address: address.clone(), lane, route, ..server.call(body) };
     let net = HttpNet::new(NetOptions { dead_after: Duration::from_secs(600), ..peer(SEED) });
     let first = tokio::spawn(net.call(call(vec![1])));
     let (mut caller, _) = firewall.accept().await.unwrap();

@@ -8,9 +8,9 @@ use guildhall_protocol::{
     Addressed, Chain, Content, Entry, FORMAT_1, FORMAT_VERSION, Frame, Policy, Problem, SecretKey,
     Slots, StreamId, Tag, Verdict, hash,
 };
-use guildhall_server::Config;
 use guildhall_server::peers::{Heard, NextStep, PeerFrame, PeerRequest, Run, TenureId};
 use guildhall_server::seed::Seed;
+use guildhall_server::{Config, Unfit};
 use guildhall_testhost::{Image, SeededRandom, Uplink};
 
 use crate::harness::*;
@@ -32,9 +32,13 @@ fn exhaust(target: &Site) {
 async fn start_with_no_room_for_a_checkpoint(target: &Site) {
     join_all(target.replicas().map(|replica| target.start(replica))).await;
     within(seconds(60), "every replica takes part", || {
-        let logs = Vec::from_iter(target.statuses().into_iter().map(|mut it| it.logs.remove(0)));
-        let last = logs.iter().map(|it| it.last_index).max();
-        logs.iter().all(|it| it.available && Some(it.applied_index) == last)
+        let statuses = target.statuses();
+        let last = statuses.iter().map(|it| it.logs[0].last_index).max();
+        statuses.iter().any(|it| it.serving)
+            && statuses.iter().all(|it| {
+                let is_level = it.logs[0].available && Some(it.logs[0].applied_index) == last;
+                is_level && (it.serving || it.unfit == Some(Unfit::DiskFails))
+            })
     })
     .await;
 }

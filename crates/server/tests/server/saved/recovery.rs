@@ -274,6 +274,30 @@ fn a_replica_that_falls_seconds_behind_its_log_stops_saying_that_it_serves() {
     });
 }
 
+/// Its fellows' disks hang too, so it yields to neither.
+#[test]
+fn lag_alone_stops_a_replica_saying_that_it_serves() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let site = &scene.first;
+        site.settle().await;
+        let follower = (site.leader() + 1) % 3;
+        for replica in site.replicas() {
+            let delay = ms(if replica == follower { 9000 } else { 2500 });
+            site.node(replica).set_disk_delay(delay, delay);
+        }
+        let watch = async {
+            let words = || {
+                let status = site.status(follower);
+                [status.logs[0].available, status.serving]
+            };
+            within(seconds(8), "it falls behind", || words() != [true; 2]).await;
+            assert_eq!(words(), [false; 2]);
+        };
+        tokio::join!(scene.say("slow"), watch);
+    });
+}
+
 pub fn spoil_store(image: &mut Image) {
     let manifest = image.files.iter_mut().find(|(path, _)| path.ends_with("manifest"));
     manifest.unwrap().1[20] ^= 1;
