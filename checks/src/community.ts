@@ -105,5 +105,8 @@ export async function startCommunity(root: string, seed: string, authority: Serv
     await sleep(2000);
     await readEverything(world, new User(world, { key: founder.key }), founder.profile);
   }
-  return { group: world.group, link: world.link, profile: founder.profile, end };
+  /** In a large group a plain newcomer's quota would soon silence them. */
+  const promote = () =>
+    founder.commit([...members, shell].map(({ id }) => founder.sign({ kind: "SetRole", user: id, role: "Moderator" })));
+  return { promote, group: world.group, link: world.link, profile: founder.profile, end };
 }

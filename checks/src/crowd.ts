@@ -41,7 +41,7 @@ function overheard(inner: Transport, words: Set<string>): Transport {
 const connections = Array.from({ length: Math.ceil(size / USERS_PER_CONNECTION) }, () => new PinnedTransport());
 const people = [];
 for (let at = 0; at < size; at++) {
-  const [key, words, hasHome] = [new SecretKey(), new Set<string>(), at % 3 === 0];
+  const [key, words, hasHome] = [new SecretKey(), new Set<string>(), at % 4 > 0];
   const transport = overheard(connections[at % connections.length] as Transport, words);
   const client = new Client({ key, transport, ...(hasHome && { home: parseHint(home) }) });
   people.push({ user: key.public, words, client, hasHome, group: client.group(invite.group, invite.hints) });

@@ -16,6 +16,11 @@ function indexOf(jumps: readonly Jump[], position: number): number {
   return Math.min(index + position - start, jumps[last + 1]?.[0] ?? Infinity);
 }
 
+const isSkipped = (jumps: readonly Jump[], position: number) =>
+  indexOf(jumps, position) === indexOf(jumps, position + 1);
+
+/** These name a commit, so a skipped one gets an index that no history has. */
+const OF_COMMITS = new Set("position positions purge joined".split(" "));
 const OF_POSITIONS = new Set(
   "position positions purge joined floor fullSince from ranges messages purges runs withheld moves".split(" "),
 );
@@ -29,6 +34,7 @@ export function byIndex(facts: readonly Fact[]): Fact[] {
     ]),
   );
   const convert = (value: unknown, jumps: readonly Jump[], name: string): unknown => {
+    if (typeof value === "number" && OF_COMMITS.has(name) && isSkipped(jumps, value)) return -1;
     if (typeof value === "number") return OF_POSITIONS.has(name) ? indexOf(jumps, value) : value;
     if (Array.isArray(value)) return value.map((it) => convert(it, jumps, name));
     if (typeof value !== "object" || value === null) return value;

@@ -1,5 +1,5 @@
 // A group with channels is handed on, rescued and restored, on servers that change their replicas and lose zones.
-// Crowds arrive meanwhile, and links are cut throughout. Every setting is the default, but that the home is the witness.
+// Crowds arrive meanwhile, and links are cut throughout. Every setting is the default, but that one server names a witness.
 
 import { once } from "node:events";
 import { witnessedBy } from "./cluster.js";
@@ -23,8 +23,9 @@ const [note, dice] = [recorder(record), new Dice(seed)];
 noteEveryLie(note);
 const hearth = await Placement.start(root, "hearth", note);
 let authority = await Placement.start(root, "ember", note, witnessedBy(hearth.server));
-let other = await Placement.start(root, "frost", note, witnessedBy(hearth.server));
+let other = await Placement.start(root, "frost", note);
 const community = await startCommunity(root, seed, authority.server, hearth.server, note);
+await community.promote();
 const disasters = new Disasters(root, community, dice, note);
 
 async function withCrowd(size: number, meanwhile: () => Promise<unknown>): Promise<void> {

@@ -47,6 +47,7 @@ export async function shellUser({ group, link, note, mayBeFull, mayBeHeld }: Wor
     return output.split("\n").flatMap((line) => (line ? JSON.parse(line) : []));
   };
   return {
+    id: user,
     async send(direct: boolean) {
       const deed = { kind: "Message", mark: newMark() };
       const start = now();
