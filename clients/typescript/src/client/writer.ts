@@ -17,7 +17,6 @@ import {
   Full,
   Incompatible,
   LostRemovals,
-  NotMember,
   OutcomeUnknown,
   OverQuota,
   Refused,
@@ -28,7 +27,7 @@ import { lapsed } from "./lapses.js";
 import type { Outbox } from "./outbox.js";
 import { refuseLasting, survivors } from "./purges.js";
 import { unsigned } from "./record/item.js";
-import { epochOf, followsRemovals, mayNameEpoch } from "./record/kinds.js";
+import { epochOf, followsRemovals, LIFETIME_S, mayNameEpoch } from "./record/kinds.js";
 import { noteLeaving, notePurge } from "./record/notes.js";
 import { isFinal, isSameContent } from "./record/rules.js";
 import type { GroupParts } from "./session.js";
@@ -238,7 +237,10 @@ export class Writer {
     return results;
   }
 
-  /** A join that finds the user a member ends no turn, so a leave that had no answer could still land after it. */
+  /**
+   * Keeps a leave that had no answer from landing after a join. One that finds the user a member ends no turn. In the
+   * group the mark that it leaves outdates a leave with the usual lifetime. Any other goes first.
+   */
   async endLateLeaves(link: InviteLink): Promise<void> {
     const { group } = link;
     const { requester, reader } = this.parts;
@@ -247,14 +249,9 @@ export class Writer {
       const isJoined = stream === group || streamsOf(link).includes(stream);
       if (!isJoined || unanswered === null || leave?.entry.content.kind !== "Leave") continue;
       const { streams, statement } = await reader.probe(never());
-      const view =
-        statement.value.time <= leave.entry.deadline && streams.find(({ state }) => state.head.stream === stream);
-      if (view && stream === group) {
-        await this.write(group, { kind: "SetHome", value: view.member.profile.home }).catch((error: unknown) => {
-          if (!(error instanceof NotMember)) throw error;
-        });
-      } else if (view) {
-        // In a circle nothing else ends a turn, so the leave goes first.
+      const markedS = stream === group ? LIFETIME_S + 1 : 0;
+      const isIn = streams.some(({ state }) => state.head.stream === stream);
+      if (isIn && statement.value.time + markedS <= leave.entry.deadline) {
         const [result] = await this.submit([leave]);
         if (typeof result === "string" && !isFinal(result)) throw errorForEntry(leave, result);
       }

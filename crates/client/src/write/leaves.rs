@@ -2,12 +2,14 @@
 
 use guildhall_protocol::{Content, InviteLink};
 
+use crate::ask::LIFETIME_S;
 use crate::error::refused;
 use crate::record::Outgoing;
 use crate::{Error, Group};
 
 impl Group {
-    /// A join that finds the user a member ends no turn, so such a leave could still land after it.
+    /// A join that finds the user a member ends no turn. In the group the mark that it leaves outdates
+    /// a leave with the usual lifetime. Any other goes first.
     pub(crate) async fn end_late_leaves(&self, link: &InviteLink) -> Result<(), Error> {
         let (wide, mut late) = (self.id().stream(), self.writes().record.all().to_vec());
         late.retain(|it| {
@@ -18,28 +20,19 @@ impl Group {
             let (snapshot, Some(leave)) = (self.snapshot().await, &item.addressed) else {
                 continue;
             };
-            let member = match &snapshot {
-                Ok(it) if it.time() <= leave.entry.deadline => {
-                    it.stream(item.stream).map(|it| it.member())
+            let may_land = match &snapshot {
+                Ok(it) => {
+                    let marked_s = if item.stream == wide { LIFETIME_S + 1 } else { 0 };
+ it.time().saturating_add(marked_s) <= leave.entry.deadline && it.stream(item.stream).is_some()
                 }
-                Ok(_) | Err(Error::NotMember) => None,
+                Err(Error::NotMember) => false,
                 Err(error) => return Err(error.clone()),
             };
-            match member {
-                Some(member) if item.stream == wide => {
-                    match self.write(wide, Content::SetHome(member.profile.home)).await {
-                        Ok(_) | Err(Error::NotMember) => {}
-                        Err(error) => return Err(error.cause()),
-                    }
+            if may_land {
+                let verdicts = self.submit(vec![leave.clone()]).await.map_err(Error::cause)?;
+                if let Some(refusal) = verdicts.results()[0].err().filter(|it| !it.is_final()) {
+                    return Err(refused(leave, refusal));
                 }
-                // In a circle nothing else ends a turn, so the leave goes first.
-                Some(_) => {
-                    let verdicts = self.submit(vec![leave.clone()]).await.map_err(Error::cause)?;
-                    if let Some(refusal) = verdicts.results()[0].err().filter(|it| !it.is_final()) {
-                        return Err(refused(leave, refusal));
-                    }
-                }
-                None => {}
             }
             self.writes().record.change(&item, Outgoing::unsign);
         }

@@ -61,6 +61,30 @@ fn a_leave_with_no_answer_cannot_land_after_a_later_join() {
     }
 }
 
+/// Whatever it wrote of the user's row could undo a change that another device has just made.
+#[test]
+fn a_join_after_a_leave_with_no_answer_commits_nothing_unless_that_would_outlast_its_mark() {
+    for (longer_s, commits) in [(0, 0), (60, 2)] {
+        run(async move {
+            let device = Device::new(Policy::Full).await;
+            let (world, user, group) = (&device.world, &device.user, device.start().await);
+            let mut leave = group.sign(world.stream, Content::Leave).await.unwrap();
+            leave.entry.deadline += longer_s;
+            leave.entry = leave.entry.signed(&user.key, group.id(), world.stream);
+            user.net.hold(&world.first, <_>::default(), Vec::new());
+            timeout(HOUR / 3600, group.commit(leave.clone())).await.unwrap_err();
+            drop(group);
+            sleep(HOUR / 3600).await;
+            user.net.release(&world.first);
+            let (group, before) = (device.start().await, world.post(1).await);
+            group.join(&world.link, &View::default()).await.unwrap();
+            world.owner.submit(vec![leave]).await.unwrap();
+            assert_eq!(world.post(1).await - before - 1, commits, "K2149");
+            group.snapshot().await.unwrap();
+        });
+    }
+}
+
 #[test]
 fn a_join_with_no_answer_cannot_land_after_a_later_leave() {
     run(async {
