@@ -46,6 +46,12 @@ impl View {
         row.map_or(0, |it| decode(it).expect("a number was stored there"))
     }
 
+    /// Whether a command of this later set is in the state's past. Only a set that every release of
+    /// this format has may be listed here, since a restored server may run any of them.
+    pub fn has_applied_set(&self, set: u32) -> bool {
+        set == Sleeper::COMMAND_SET && self.added.contains_key(&[FOOTPRINT][..])
+    }
+
     pub fn sleepers_of(&self, user: PublicKey) -> Vec<Sleeper> {
         let rows = self.added.range(prefix(user)..);
         rows.take_while(|(key, _)| key.starts_with(&prefix(user))).map(|(_, it)| read(it)).collect()

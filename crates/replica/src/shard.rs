@@ -69,9 +69,15 @@ impl Shard {
         outages.chain(leaps).collect()
     }
 
+    /// As [`Log::switch_on`]. A restored log begins with nothing switched on, but its state shows what was.
+    pub async fn switch_on(&self, set: u32) -> Result<bool, Unavailable> {
+        let is_shown = self.view().has_applied_set(set);
+        Ok(is_shown || self.log.switch_on(set).await?)
+    }
+
     pub async fn propose(&self, command: &Command) -> Result<Outcome, Unavailable> {
         if let Some(set) = command.later_set() {
-            self.log.switch_on(set).await?.then_some(()).ok_or(Unavailable)?;
+            self.switch_on(set).await?.then_some(()).ok_or(Unavailable)?;
         }
         let encoded = command.encode_from(Some(self.state.process()));
         match command {

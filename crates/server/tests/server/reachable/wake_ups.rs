@@ -154,12 +154,20 @@ fn a_backup_and_a_refill_carry_the_rows_that_a_later_release_has_added() {
         keeper.restore(&home, &[2]).await;
         home.settle().await;
         home.crash(2);
-        // A restored log ends no sleep until each replica has said that it knows that command. So each
-        // new leader would push again, and the lead may change twice after a crash.
+        // The lead may change twice after a crash, and a leader that falls amid a push has it repeated.
         sleep(ms(30_000)).await;
         (0..2).for_each(|replica| service.attach(&home, replica));
         scene.say("after the restore").await;
         assert_eq!(service.count().await, 1);
+        let leader = home.leader();
+        home.crash(leader);
+        home.start(leader).await;
+        service.attach(&home, leader);
+        home.start(2).await;
+        service.attach(&home, 2);
+        assert_eq!(service.count().await, 0, "K2185: a new leader has pushed again");
+        home.crash(2);
+        doze(&user, PHONE, &[scene.stream]).await.unwrap();
     });
 }
 
