@@ -25,6 +25,7 @@ This release breaks once more, to formats that can grow, and takes in what chann
 | [Feeds](feeds-by-the-pair.md) | | A beat for each log and standby | Tables of beats and of waypoints; a copy's line | Built |
 | [Going on](one-way-to-go-on.md) | A `LossOrder` of version 2 lasts for its appointment | `Reopen` bears the owner's clock and her risk; a reply about leases bears a time | A count of alarms; beaten branches among rivals | Built |
 | [The front door](front-door.md) | `Timeout`, `KeepInvite`, `Previewed`; a pass in `Annex`; the timeouts' root and the preview's in `Roots` | `Preview`; a listing of timeouts; links of version 4 | Timeouts, beside the channels | Built |
+| [Withdrawals](../bugs/K797-wrong-exit-codes.md#withdrawals) | | An ask, and a refusal | A command | Built |
 | Edits, reactions, imports | `Annex` ends in tagged bytes | | | The room is built |
 | Growth of the rest | Below | Below | A switch for commands, and added rows, below | Built |
 | [The compact roster](a-compact-roster.md) | Same roots | | Unchanged | Built, in memory alone |

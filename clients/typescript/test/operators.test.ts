@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Blocked, Client, Declined, OutcomeUnknown, parseHint, SecretKey } from "../src/index.js";
+import { Blocked, Client, Declined, parseHint, SecretKey } from "../src/index.js";
 import { pinned as transport } from "./resident.js";
 import { cluster } from "./running.js";
 
@@ -28,11 +28,13 @@ test("a session, a write and a join are told that their group is blocked", limit
   await assert.rejects(async () => {
     for await (const _ of session);
   }, told);
-  await assert.rejects(
-    group.sendText(group.id, "no"),
-    (error) => (error instanceof OutcomeUnknown ? error.cause : error) instanceof Blocked,
-  );
+  await assert.rejects(group.sendText(group.id, "no"), told);
+  const entry = await group.sign(group.id, { kind: "Decline" });
+  await assert.rejects(group.submit([entry]), told);
   await assert.rejects(newcomer().join(link), told);
+  await cluster.admin("ember", "group", "unblock", "Doomed");
+  assert.deepEqual(await group.submit([entry]), ["Withdrawn"]);
+  await cluster.admin("ember", "group", "block", "Doomed", "--reason", "spam");
   await cluster.admin("ember", "group", "delete", "Doomed");
   await assert.rejects(group.snapshot(), new Blocked({ what: "DeletedGroup", reason: "spam" }));
 });

@@ -304,17 +304,21 @@ test("a leave with no answer cannot land after a later join", limit, async (cont
   }
 });
 
-test("a join after a leave with no answer writes nothing that could undo another device's change", limit, async (context) => {
-  const { owner, member, id } = await guild(context);
-  const link = parseLink(await owner.invite([id]));
-  const leave = await member.sign(id, { kind: "Leave" });
-  context.mock.method(Requester.prototype, "submit", () => Promise.reject(new Unreachable([])), { times: 1 });
-  await assert.rejects(member.submit([leave]));
-  const before = await owner.sendText(id, "before");
-  (await member.join(link)).close();
-  await owner.submit([leave]);
-  assert.equal((await owner.sendText(id, "after")).position, before.position + 1n, "K2149");
-});
+test(
+  "a join after a leave with no answer writes nothing that could undo another device's change",
+  limit,
+  async (context) => {
+    const { owner, member, id } = await guild(context);
+    const link = parseLink(await owner.invite([id]));
+    const leave = await member.sign(id, { kind: "Leave" });
+    context.mock.method(Requester.prototype, "submit", () => Promise.reject(new Unreachable([])), { times: 1 });
+    await assert.rejects(member.submit([leave]));
+    const before = await owner.sendText(id, "before");
+    (await member.join(link)).close();
+    await owner.submit([leave]);
+    assert.equal((await owner.sendText(id, "after")).position, before.position + 1n, "K2149");
+  },
+);
 
 test("an item that is over the quota holds up no other, and outlasts any number of them", limit, async (context) => {
   const [{ owner, id }, { submit }] = [await guild(context), Requester.prototype];

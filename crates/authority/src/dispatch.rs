@@ -338,6 +338,7 @@ impl LocalTenure {
             | Operation::Check { .. }
             | Operation::Homes
             | Operation::Preview(_) => Box::pin(self.summary(ask, home)).await,
+            Operation::Withdraw(_) => Box::pin(self.withdraw(ask, home)).await,
             Operation::HandOff { .. } => return Box::pin(handoff::order(self, ask, home)).await,
             _ => self.replica().clone().host.threads.history(self.read(ask, home, held)).await,
         };

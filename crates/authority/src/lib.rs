@@ -56,6 +56,7 @@ mod upgrade_tests;
 mod vouch_trees;
 mod vouches;
 mod vouching;
+mod withdrawals;
 mod witnessed;
 mod witnesses;
 

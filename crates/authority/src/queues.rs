@@ -80,6 +80,7 @@ impl LocalTenure {
             Operation::Heads
             | Operation::Check { .. }
             | Operation::Homes
+            | Operation::Withdraw(_)
             | Operation::Preview(_) => &[],
             _ => return Ok(None),
         };

@@ -283,6 +283,7 @@ fn after_refusal(refusal: Refusal) -> &'static str {
         Inherited => "try again when that time has passed",
         TimedOut(_) => "you can still read, retract and leave until it ends",
         PassInvalid => "get a new one from whoever gave it",
+        Withdrawn => "sign it again",
         NoPreview => "join to see it",
         HandoffUnderWay => "try again when it has ended",
         Later(_) => "upgrade this program to see it",

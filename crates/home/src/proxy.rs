@@ -344,6 +344,7 @@ impl Home {
             | Operation::Check { .. }
             | Operation::Homes
             | Operation::Preview(_) => pass(Class::Check(user), None).await.map(respond),
+            Operation::Withdraw(_) => pass(Class::Write(user), None).await.map(respond),
             Operation::HandOff { .. } => pass(Class::Control, None).await.map(respond),
             Operation::Read(_)
             | Operation::Members { .. }

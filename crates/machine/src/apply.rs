@@ -40,6 +40,7 @@ impl View {
                 self.sweep(tenure, &circles, true, changes)
             }
             Command::Homes { tenure, step } => self.home_step(tenure, step, changes),
+            Command::Withdraw { tenure, withdrawal } => self.withdraw(tenure, &withdrawal),
             Command::Found { known, key } => self.found(known, key),
             Command::Sleep(step) => Some(self.sleep_step(step)),
             Command::Emptied(is_emptied) => Some(self.set_emptied(is_emptied)),

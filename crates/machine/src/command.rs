@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use guildhall_protocol::{
-    Addressed, Card, Contact, EntryHashes, Facts, Handoff, HandoffOutcome, Hash, Head, Header,
-    Hint, Order, Positions, PublicKey, Refusal, Salt, SecretKey, Signed, StreamId, Succession,
-    Tick, Time,
+    Addressed, Card, Class, Contact, EntryHashes, Facts, Handoff, HandoffOutcome, Hash, Head,
+    Header, Hint, Order, Positions, PublicKey, Refusal, Salt, SecretKey, Signed, StreamId,
+    Succession, Tick, Time,
 };
 use serde::{Deserialize, Serialize};
 
@@ -240,6 +240,11 @@ pub enum Command {
     },
     /// Sets what [`View::is_emptied`](crate::View::is_emptied) says.
     Emptied(bool),
+    /// Refuses a member's entries for good, unless one is committed.
+    Withdraw {
+        tenure: TenureId,
+        withdrawal: Withdrawal,
+    },
 }
 
 impl Command {
@@ -255,6 +260,13 @@ pub struct Write {
     pub hashes: EntryHashes,
     /// Read by the proposer, so that applying needs no disk.
     pub cited: Option<Facts>,
+}
+
+/// See [`Command::Withdraw`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Withdrawal {
+    pub(crate) author: PublicKey,
+    pub(crate) entries: Vec<(StreamId, Time, Class, EntryHashes)>,
 }
 
 /// A certificate that a home has, and a stopped copy lacks. See [`HomeStep::Certify`].

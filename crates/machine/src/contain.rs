@@ -83,6 +83,7 @@ impl Command {
             | CatchUp { tenure, .. }
             | Veil { tenure }
             | Withhold { tenure, .. }
+            | Withdraw { tenure, .. }
             | StripNames { tenure, .. }
             | Amend { tenure, .. }
             | Certify { tenure, .. }

@@ -103,6 +103,7 @@ mod vaults;
 mod view;
 mod waits;
 mod waypoints;
+mod withdrawals;
 
 pub use added::AddedRows;
 pub use ancestry::{Ancestry, Keeper, Process, Span, process_of};
@@ -118,7 +119,8 @@ pub use checkpoint::{
     Saved, load, remove_unused, salvage, save, second_key, spaces_of_stream, unused,
 };
 pub use command::{
-    Command, Foretold, HomeStep, LostKey, NextStep, Outcome, SourceStep, TargetStep, Write, Written,
+    Command, Foretold, HomeStep, LostKey, NextStep, Outcome, SourceStep, TargetStep, Withdrawal,
+    Write, Written,
 };
 pub use contain::Undo;
 pub use cuts::BACKLOG_BYTES_MAX;

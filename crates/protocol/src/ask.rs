@@ -85,6 +85,9 @@ pub enum Operation {
     Later(Extension),
     /// What the group shows to a user whom this would admit to it.
     Preview(crate::Admission),
+    /// Refuses these entries of the user's for good, unless one is committed. The answer is then
+    /// [`Refusal::Withdrawn`]. Neither a block nor a quota turns it away.
+    Withdraw(Vec<Addressed>),
 }
 
 impl Operation {
@@ -202,6 +205,11 @@ impl Ask {
             Operation::Open(open) => open,
             Operation::HandOff { target, .. } => return broken_hint(std::slice::from_ref(target)),
             Operation::Members { users, .. } => return over(users.len(), NAMED_USERS_MAX, "users"),
+            Operation::Withdraw(entries) => {
+                let foreign = entries.iter().any(|it| it.entry.author != self.user);
+                return over(entries.len(), ENTRIES_MAX, "entries")
+                    .or_else(|| foreign.then(|| "an entry that is not the asker's".to_owned()));
+            }
             _ => return None,
         };
         let own_join = |Addressed { entry, .. }: &Addressed| {

@@ -127,6 +127,9 @@ pub enum Refusal {
     /// The link would admit the user. See [`crate::Rules::previewed`].
     #[error("the link works, but the group's owner shows nothing before a join")]
     NoPreview,
+    /// See [`crate::Operation::Withdraw`].
+    #[error("the entry was withdrawn when a block or a quota had turned it away")]
+    Withdrawn,
 }
 
 impl Refusal {

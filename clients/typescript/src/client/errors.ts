@@ -55,6 +55,7 @@ const BY_RULE: Partial<Record<Refusal, string>> = {
   TimedOut: "a moderator has timed you out; you can still read, retract and leave until it ends",
   PassInvalid: "the pass is not valid: it is for another key, is used, has expired, or ends over 30 days from now",
   NoPreview: "the link works, but the group's owner shows nothing before a join",
+  Withdrawn: "the entry was withdrawn when a block or a quota had turned it away; sign it again",
   GroupClosed: "the group's owner has closed it; members can still read it, retract what they wrote, and leave",
 };
 

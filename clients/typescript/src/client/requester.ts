@@ -140,7 +140,9 @@ export class Requester {
   ): Promise<Won<Reply<T>>> {
     const make = typeof wanted === "function" ? wanted : () => wanted;
     const { kind } = make();
-    const lane = ["Open", "Heads", "Check", "Homes", "HandOff", "Preview"].includes(kind) ? "live" : "history";
+    const lane = ["Open", "Heads", "Check", "Homes", "HandOff", "Preview", "Withdraw"].includes(kind)
+      ? "live"
+      : "history";
     for (let clockRetries = 0; ; ) {
       const won = await this.exchange<Answer & ({ value: T } | { refusal: Refusal })>(lane, terms, (via) => {
         const { ask, request } = this.sign(make(), via, this.deadline(), undefined, secret?.());

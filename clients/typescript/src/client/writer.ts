@@ -33,6 +33,7 @@ import { isFinal, isSameContent } from "./record/rules.js";
 import type { GroupParts } from "./session.js";
 import { never } from "./timing.js";
 import { Turns } from "./turns.js";
+import { withdraw } from "./withdrawals.js";
 import { type Place, type Result, type Signing, Writes } from "./writes.js";
 
 /** Corrections that one call takes. A returning member with a fast clock needs those of the time and of each turn. */
@@ -206,7 +207,9 @@ export class Writer {
 
   /** When there are none, `sent` has the entries that may land. */
   private async verdicts(submitted: Promise<Result[]>, sent: readonly Addressed[]): Promise<Result[]> {
-    const results = await submitted.catch((error: unknown) => {
+    const results = await submitted.catch(async (error: unknown) => {
+      if ((error instanceof Blocked || error instanceof OverQuota) && (await withdraw(this.parts.requester, sent)))
+        throw error;
       const isUnsigned = [Unreachable, Stopped, Incompatible, Outdated, Full, Blocked, OverQuota].some(
         (kind) => error instanceof kind,
       );

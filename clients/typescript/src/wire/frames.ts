@@ -72,6 +72,7 @@ export const Refusal = choice(
   "TimedOut",
   "PassInvalid",
   "NoPreview",
+  "Withdrawn",
 );
 export type Refusal = Infer<typeof Refusal>;
 

@@ -88,6 +88,7 @@ export const Operation = variants({
   Check: { held: Hash, channels: list(Hash) },
   Later: { value: Extension },
   Preview: { value: Admission },
+  Withdraw: { value: list(Addressed) },
 });
 export type Operation = Infer<typeof Operation>;
 

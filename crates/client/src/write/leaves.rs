@@ -23,7 +23,8 @@ impl Group {
             let may_land = match &snapshot {
                 Ok(it) => {
                     let marked_s = if item.stream == wide { LIFETIME_S + 1 } else { 0 };
- it.time().saturating_add(marked_s) <= leave.entry.deadline && it.stream(item.stream).is_some()
+                    it.time().saturating_add(marked_s) <= leave.entry.deadline
+                        && it.stream(item.stream).is_some()
                 }
                 Err(Error::NotMember) => false,
                 Err(error) => return Err(error.clone()),

@@ -11,6 +11,7 @@ pub mod repeat;
 mod retractions;
 mod submit;
 mod timeouts;
+mod withdrawals;
 pub mod writer;
 
 use bytes::Bytes;

@@ -138,7 +138,8 @@ impl Writer {
                 verdict.await
             }
         };
-        verdict.expect("a place is left only with a verdict, or by its owner")
+        let verdict = verdict.expect("a place is left only with a verdict, or by its owner");
+        self.group.withdrawing(verdict).await
     }
 
     /// The next request leaves from a task of its own, so that calls made at once share it.

@@ -262,7 +262,7 @@ fn a_thief_who_has_used_up_the_quota_is_shut_out_all_the_same() {
     stop_all(&mut ember, Signal::KILL);
     edit_config(&ember, "member_mib_per_hour = 2", "member_mib_per_hour = 1");
     start(&mut ember);
-    thief.fails("send Guild more", Kind::OutcomeUnknown, "all that you may");
+    thief.fails("send Guild more", Kind::Refused, "all that you may");
     ada.with(&phrase, "key replace", 0);
     thief.fails("history Guild", Kind::Refused, "has been replaced");
 }

@@ -138,10 +138,13 @@ impl Retries {
 
     /// The position of `entry`, which has these `hashes`. Only a message can have been withheld.
     pub fn find(&self, entry: &Entry, hashes: &EntryHashes) -> Option<u64> {
-        let deadline = entry.deadline;
+        self.find_by((entry.deadline, entry.content.class()), hashes)
+    }
+
+    pub fn find_by(&self, (deadline, class): (Time, Class), hashes: &EntryHashes) -> Option<u64> {
         let whole = self.bucket(expiry(deadline, false));
         let whole = whole.and_then(|bucket| bucket.find(key(&hashes.entry), deadline));
-        if deadline > self.withheld_until || entry.content.class() != Class::Message {
+        if deadline > self.withheld_until || class != Class::Message {
             return whole;
         }
         let withheld = [deadline, deadline.saturating_add(DEADLINE_S_MAX)].map(|latest| {

@@ -482,6 +482,9 @@ impl Authority {
                     },
                 );
             }
+            Operation::Withdraw(_) => {
+                return Frame::Verdicts(sign(vec![], vec![Verdict::Refused(Refusal::Withdrawn)]));
+            }
             Operation::Homes => {
                 return Frame::Verdicts(sign(
                     vec![],

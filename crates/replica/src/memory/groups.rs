@@ -141,6 +141,16 @@ impl Memory {
         self.book_for(claim, footprint::of_cards(1)).await
     }
 
+    /// Lets in so many refusals that no entry pays for.
+    pub async fn book_refusals(
+        &self,
+        group: TenureId,
+        count: usize,
+    ) -> Result<Booking<'_>, Problem> {
+        let claim = Claim::Group(group, Growth::Passing, Scope::AnyStream);
+        self.book_for(claim, footprint::of_refusals(count)).await
+    }
+
     /// Lets in a new group.
     pub async fn book_founding(&self) -> Result<Booking<'_>, Problem> {
         self.book_for(Claim::Founding, footprint::of_group(1)).await

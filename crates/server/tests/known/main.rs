@@ -8,7 +8,6 @@
 #[path = "../server/harness/mod.rs"]
 mod harness;
 
-mod blocked_writes;
 mod crowds;
 mod greedy_users;
 mod healed_splits;

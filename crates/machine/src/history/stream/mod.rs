@@ -10,9 +10,9 @@ use std::sync::{Arc, OnceLock};
 
 use guildhall_protocol::limits::DEADLINE_S_MAX;
 use guildhall_protocol::{
-    Chain, Content, Entry, EntryHashes, Facts, GroupId, Hash, Header, Jumps, Ledger, LinkFault,
-    Numbering, Owed, Page, Positions, Refusal, Role, Settings, Slot, Slots, State, StreamId, Time,
-    Tip, Warrants, Window,
+    Chain, Class, Content, Entry, EntryHashes, Facts, GroupId, Hash, Header, Jumps, Ledger,
+    LinkFault, Numbering, Owed, Page, Positions, Refusal, Role, Settings, Slot, Slots, State,
+    StreamId, Time, Tip, Warrants, Window,
 };
 use guildhall_store::{Key, Space};
 use imbl::OrdMap;
@@ -214,6 +214,11 @@ impl Stream {
     /// until the log's time passes the deadline.
     pub fn position_of(&self, entry: &Entry, hashes: &EntryHashes) -> Option<u64> {
         self.retries.find(entry, hashes).filter(|_| entry.deadline >= self.tip().time())
+    }
+
+    /// Whether it may have committed the entry with this deadline, class and hashes.
+    pub fn may_have(&self, terms: (Time, Class), hashes: &EntryHashes) -> bool {
+        terms.0 < self.tip().time() || self.retries.find_by(terms, hashes).is_some()
     }
 
     /// Whether the author of `join` has left this stream, and may have signed it before that.

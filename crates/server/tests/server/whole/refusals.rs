@@ -2,8 +2,8 @@
 
 use guildhall_client::{Error, View};
 use guildhall_protocol::{
-    Addressed, Content, Entry, Operation, Policy, Profile, Refusal, Request, Role, Setting,
-    StreamId, Verdict,
+    Addressed, Content, Entry, Frame, Operation, Policy, Problem, Profile, Refusal, Request, Role,
+    Setting, StreamId, Verdict,
 };
 
 use crate::harness::*;
@@ -147,7 +147,7 @@ fn a_refusal_that_cannot_be_made_final_is_not_called_one() {
 }
 
 #[test]
-fn a_block_is_final_for_a_write_only_if_no_home_has_had_it() {
+fn a_block_is_final_for_a_write_although_a_home_has_had_it() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
         let home = scene.home("home").await;
@@ -158,7 +158,75 @@ fn a_block_is_final_for_a_write_only_if_no_home_has_had_it() {
         scene.first.settle().await;
         let refused = direct.group.send_text(scene.stream, "direct").await;
         assert!(matches!(refused, Err(Error::Blocked { .. })), "{refused:?}");
-        let unknown = resident.group.send_text(scene.stream, "by a home").await;
-        assert!(matches!(unknown, Err(Error::OutcomeUnknown { .. })), "{unknown:?}");
+        let refused = resident.group.send_text(scene.stream, "by a home").await;
+        assert!(matches!(refused, Err(Error::Blocked { .. })), "K797: {refused:?}");
+        let kept = resident.group.sign(scene.stream, text("kept by the home")).await.unwrap();
+        let refused = resident.group.submit(vec![kept.clone()]).await;
+        assert!(matches!(refused, Err(Error::Blocked { .. })), "K797: {refused:?}");
+
+        server.admin().await.unwrap().block_group("Guild", None).await.unwrap();
+        let withdrawn = Verdict::Refused(Refusal::Withdrawn);
+        assert_eq!(replay(&scene, (&scene.first, 0), &kept).await, withdrawn);
+        let second = scene.hand_off("second").await;
+        assert_eq!(replay(&scene, (&second, 1), &kept).await, withdrawn);
+        resident.group.send_text(scene.stream, "kept by the home").await.unwrap();
+    });
+}
+
+#[test]
+fn a_quota_is_final_for_a_write_although_a_home_has_had_it_and_holds_up_no_other() {
+    run(async {
+        let mut config = config("first", 3);
+        config.quotas.bytes = 64 << 10;
+        let scene = Scene::configured(1, config, Policy::Full).await;
+        let home = scene.home("home").await;
+        let resident = scene.resident(&home).await;
+        scene.join(&resident).await;
+        let long = "x".repeat(5000);
+        let [long, short] = [&long, "short"].map(|it| resident.group.send_text(scene.stream, it));
+        let (long, short) = tokio::join!(long, short);
+        assert!(matches!(long, Err(Error::OverQuota { .. })), "K797: {long:?}");
+        short.unwrap();
+    });
+}
+
+#[test]
+fn a_member_withdraws_only_their_own_entries_that_have_not_landed_and_only_so_many() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (member, stranger, wire) = (scene.member().await, scene.user(), scene.wire(None));
+        let hidden = scene.circle(&[]).await;
+        let new = |user: &User, stream, number: u32| {
+            wire.entry(&user.key, stream, text(&number.to_string()))
+        };
+        let ask = async |user: &User, entries: Vec<Addressed>| {
+            wire.call((&scene.first, 0), &wire.ask(&user.key, Operation::Withdraw(entries))).await
+        };
+        let is_done = async |user, entries| match verdicts(&ask(user, entries).await)[..] {
+            [Verdict::Refused(Refusal::Withdrawn)] => true,
+            [Verdict::Refused(Refusal::Unsettled)] => false,
+            ref other => panic!("{other:?}"),
+        };
+        let [landed, beside] = [0, 1].map(|it| new(&member, scene.stream, it));
+        let refused = ask(&stranger, vec![landed.clone()]).await;
+        assert!(matches!(refused, Frame::Problem(Problem::BadRequest(_))), "{refused:?}");
+        member.group.commit(landed.clone()).await.unwrap();
+        assert!(!is_done(&member, vec![beside.clone(), landed.clone()]).await);
+        member.group.commit(landed).await.unwrap();
+        member.group.commit(beside).await.unwrap();
+
+        assert!(!is_done(&stranger, vec![new(&stranger, scene.stream, 0)]).await);
+        for left_s in [20, 400] {
+            let entry = wire.entry_until(&member.key, scene.stream, text(""), wire.now() + left_s);
+            assert!(!is_done(&member, vec![entry]).await);
+        }
+        let many = |stream| Vec::from_iter((2..258).map(|it| new(&member, stream, it)));
+        let first = many(hidden);
+        assert!(is_done(&member, first.clone()).await);
+        assert!(is_done(&member, many(StreamId::ZERO)).await);
+        assert!(!is_done(&member, vec![new(&member, scene.stream, 2)]).await);
+        assert!(is_done(&member, first).await);
+        let refused = member.group.write(scene.stream, topic()).await;
+        assert_eq!(refused.err(), Some(Refusal::NotAllowed.into()));
     });
 }
