@@ -141,7 +141,7 @@ export function covers(slot: Slot | undefined, position: number): boolean {
 }
 
 export class Stream {
-  private readonly states: State[] = [];
+  private folded: State[] | undefined;
   /** For each position, a time before which it cannot have been committed, and one by which it had been. */
   readonly notBefore: number[];
   readonly knownBy: number[];
@@ -152,11 +152,9 @@ export class Stream {
 
   constructor(
     readonly history: Fact<"history">,
-    firstSent: Model["firstSent"],
+    private readonly firstSent: Model["firstSent"],
   ) {
     const { slots } = history;
-    const sent = ({ entry }: Slot) => firstSent.get(entry?.salt ?? null)?.deed;
-    for (const slot of slots) this.states.push(fold(this.states.at(-1) ?? EMPTY, slot, sent(slot)));
     this.notBefore = slots.map(() => 0);
     this.knownBy = slots.map(() => Infinity);
     const purges = slots.filter(({ entry }) => entry?.deed.ranges);
@@ -165,9 +163,21 @@ export class Stream {
       const { position } = slot;
       const strips = (purge: Slot) =>
         purge.entry?.deed.kind !== "Expire" && covers(purge, position) && !isInUse(this.at(purge.position), position);
-      const text = textOf(sent(slot));
+      const text = textOf(this.sent(slot));
       if (text) this.texts.set(position, { text, strippedAt: purges.find(strips)?.position ?? Infinity });
     }
+  }
+
+  private sent({ entry }: Slot): Deed | undefined {
+    return this.firstSent.get(entry?.salt ?? null)?.deed;
+  }
+
+  /** Each has its own roster, so a crowd's are made only for a rule that asks. */
+  private get states(): State[] {
+    if (this.folded) return this.folded;
+    this.folded = [];
+    for (const slot of this.history.slots) this.folded.push(fold(this.folded.at(-1) ?? EMPTY, slot, this.sent(slot)));
+    return this.folded;
   }
 
   get isCircle(): boolean {

@@ -29,8 +29,11 @@ export async function shellUser({ group, link, note, mayBeFull, mayBeHeld }: Wor
   };
   const follow = (...options: string[]) => {
     const tail = owned(spawn(program, [...common, "tail", group, ...options]));
+    let hasOpened = false;
+    tail.stdout.once("data", () => (hasOpened = true));
     tail.once("close", (code) => {
-      if (mayBeHeld && code === 6) setTimeout(follow, 500, "--resume");
+      // One that is started again and again during a hold may find no server at all.
+      if (mayBeHeld && (code === 6 || (code === 3 && !hasOpened))) setTimeout(follow, 500, "--resume");
       else note({ kind: "trouble", what: `the tail command ended with ${code}` });
     });
     createInterface(tail.stderr).on("line", warn);
