@@ -221,13 +221,6 @@ export const DOCTORS: Record<RuleName, Doctor | Doctor[]> = {
       for (const slot of [-1, 0, -1, 0].map((offset) => some(slots[position + offset])))
         slots.push({ ...slot, position: slots.length });
     },
-    function changeAHomeToEndALateLeave(facts) {
-      const [{ stream, slots }, { user }] = [groupWide(facts), some(only(facts, "knock")[0])];
-      const entry = { author: user, salt: stranger, deed: { kind: "SetHome", home: stranger } };
-      slots.push({ ...some(slots.at(-1)), position: slots.length, entry });
-      facts.push({ kind: "write", user, start: 0, end: 0, stream, salt: null, deed: { kind: "Leave" } });
-      facts.push({ kind: "knock", user, start: 1, end: 1e15, streams: [stream], latestS: 0 });
-    },
     function leaveContactsOut(facts) {
       contacts(facts).entry = null;
     },

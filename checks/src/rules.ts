@@ -107,24 +107,6 @@ function areContactsDue(stream: Stream, position: number, moved: readonly string
   return earlier[0]?.home === deed.server && isNews;
 }
 
-/** A join ends the turn of a leave that had no final answer, by naming the member's home again. It must change nothing. */
-function endsLateLeave(facts: readonly Fact[], stream: Stream, { entry, position }: Slot): boolean {
-  if (entry?.deed.kind !== "SetHome" || entry.deed.home !== stream.at(position - 1).homes.get(entry.author))
-    return false;
-  const [after, before] = [stream.notBefore[position] ?? 0, stream.knownBy[position] ?? Infinity];
-  return only(facts, "write").some(
-    (leave) =>
-      leave.deed.kind === "Leave" &&
-      leave.user === entry.author &&
-      leave.stream === stream.history.stream &&
-      !leave.receipt &&
-      (leave.refusal ?? "NotMember") === "NotMember" &&
-      only(facts, "knock").some(
-        (knock) => knock.user === leave.user && leave.start < knock.end && knock.start < before && after < knock.end,
-      ),
-  );
-}
-
 const saved = {
   receiptsKept({ facts, streams }, expect) {
     for (const write of only(facts, "write")) {
@@ -379,15 +361,14 @@ const secret = {
     const unnoted = ["Create", "Invite", "Join"];
     for (const stream of streams.values()) {
       const { history, isCircle } = stream;
-      for (const slot of isCircle ? [] : history.slots) {
-        const { entry, position } = slot;
+      for (const { entry, position } of isCircle ? [] : history.slots) {
         if (!entry || ["Seal", "HandoffAborted", "Jump"].includes(entry.deed.kind)) continue;
         const sent = firstSent.get(entryName(entry));
         const isNamed = ({ group, server }: Fact<"standby">) =>
           entry.deed.kind === "Standby" && group === history.group && server === entry.deed.server;
         const hasCause =
           unnoted.includes(entry.deed.kind) || areContactsDue(stream, position, moved) || named.some(isNamed);
-        expect(sent ? sent.stream === history.stream : hasCause || endsLateLeave(facts, stream, slot), slot);
+        expect(sent ? sent.stream === history.stream : hasCause, { position, entry });
         // Nor may a circle be why a home's contacts are left out.
         const [{ home }, next] = [entry.deed, history.slots[position + 1]?.entry?.deed];
         if (home && !isNamedIn(stream.at(position - 1), home))
