@@ -6,7 +6,7 @@
 //!
 //! A reader's kernel holds its acknowledgement back while its program does not read, and busy readers do
 //! that together. So only writes that are later than that explains can show a full link. Those that are
-//! a little late then keep its queue short, and can take no more than half of its rate.
+//! a little late then keep its queue short, and can take no more than half of the mean rate.
 //!
 //! Delay that outlasts a lower rate is no queue of this process. The readers' ways have grown longer then,
 //! and connections that still go by the old ones are not listened to.
@@ -17,8 +17,11 @@ use std::time::{Duration, Instant};
 pub const LATE_AFTER: Duration = Duration::from_millis(8);
 /// and overdue after this much. Linux holds one back for 40 ms.
 pub const OVERDUE_AFTER: Duration = Duration::from_millis(60);
-/// At most one write is watched in each.
+/// At most one write is watched in each, on average.
 const PROBE_GAP: Duration = Duration::from_millis(2);
+/// A crowd's writes can overflow a queue within a few of those. So what was not used is saved for so long,
+/// and spent on one in so many writes.
+const PROBE_SAVINGS: (Duration, u32) = (Duration::from_millis(400), 8);
 /// At least so many in a row, within so long, show a queue.
 const RUN: (u32, Duration) = (8, Duration::from_secs(1));
 /// The readers' own ways make such a run no more often than this.
@@ -36,14 +39,17 @@ const GROWTH: f64 = 0.6;
 const GROWTH_MAX: f64 = 4.0;
 /// What waits always has this many bytes a second.
 const RATE_MIN: f64 = 256_000.0;
-/// Late writes count for so long after overdue ones have shown a full link.
-const TRUST: Duration = Duration::from_secs(30);
+/// Late writes count fully for so long after overdue ones have shown a full link. The least that they leave
+/// then doubles in each of the second, so that the queue comes back slowly if the link is still full.
+const TRUST: (Duration, Duration) = (Duration::from_secs(30), Duration::from_secs(4));
 /// A limit is forgotten this long after its last cut.
 const MEMORY: Duration = Duration::from_secs(60);
 /// So much of the rate may be saved up.
 const BURST: Duration = Duration::from_millis(4);
 /// What was sent counts for the rate with this half-life.
 const METER: Duration = Duration::from_millis(30);
+/// And for the mean with this.
+const SLOW_METER: Duration = Duration::from_secs(1);
 
 /// When a response began, and whether the link [was clear](LinkRate::began) then.
 #[derive(Clone, Copy, Debug)]
@@ -108,7 +114,7 @@ impl Runs {
 struct Limit {
     rate: f64,
     cut_at: Instant,
-    /// The rate that overdue writes last cut it to, and when.
+    /// The least that late writes may cut it to, and when overdue ones set that.
     proven: (f64, Instant),
 }
 
@@ -120,10 +126,14 @@ pub struct LinkRate {
     paid_at: Instant,
     /// Bytes a second that were sent, as of a moment.
     sent: (f64, Instant),
-    probe_due: Instant,
+    /// The same over a longer time.
+    mean: f64,
+    /// When the probes so far are paid for, when the last went, and how many writes have since.
+    probes: (Instant, Instant, u32),
     late: Runs,
     overdue: Runs,
-    trial_began: Instant,
+    /// When this [`TRIAL`] began, and at what rate.
+    trial: (Instant, f64),
     /// When the readers' ways were found to have changed, and how many older connections have been prompt since.
     changed: Option<(Instant, u32)>,
     grown_at: Instant,
@@ -136,10 +146,11 @@ impl LinkRate {
             limit: None,
             paid_at: now,
             sent: (0.0, now),
-            probe_due: now,
+            mean: 0.0,
+            probes: (now, now, 0),
             late: Runs::new(now, 1.0),
             overdue: Runs::new(now, 0.0),
-            trial_began: now,
+            trial: (now, f64::INFINITY),
             changed: None,
             grown_at: now,
         }
@@ -152,8 +163,9 @@ impl LinkRate {
 
     /// Counts `bytes` that go now.
     pub fn send(&mut self, now: Instant, bytes: usize) {
-        let added = bytes as f64 * std::f64::consts::LN_2 / METER.as_secs_f64();
-        self.sent = (self.sent_per_s(now) + added, now);
+        let added = |meter: Duration| bytes as f64 * std::f64::consts::LN_2 / meter.as_secs_f64();
+        self.mean = self.mean_per_s(now) + added(SLOW_METER);
+        self.sent = (self.sent_per_s(now) + added(METER), now);
         self.limit.take_if(|it| now > it.cut_at + MEMORY);
         if let Some(Limit { rate, .. }) = self.limit {
             self.paid_at = self.paid_at.max(now) + Duration::from_secs_f64(bytes as f64 / rate);
@@ -162,8 +174,13 @@ impl LinkRate {
 
     /// Whether to watch a write that goes now.
     pub fn wants_probe(&mut self, now: Instant) -> bool {
-        let is_due = now >= self.probe_due;
-        self.probe_due = if is_due { now + PROBE_GAP } else { self.probe_due };
+        let (paid_at, last, writes) = &mut self.probes;
+        *writes += 1;
+        let is_due = now >= *paid_at && (now >= *last + PROBE_GAP || *writes >= PROBE_SAVINGS.1);
+        if is_due {
+            let saved = (now - *paid_at).min(PROBE_SAVINGS.0);
+            self.probes = (now - saved + PROBE_GAP, now, 0);
+        }
         is_due
     }
 
@@ -190,9 +207,10 @@ impl LinkRate {
             return;
         }
         if self.late.take(sent, !is_late, began.was_clear)
-            && let Some(Limit { proven, .. }) = self.limit.filter(|it| now < it.proven.1 + TRUST)
+            && let Some(Limit { proven, .. }) = self.limit.filter(|it| now < it.proven.1 + MEMORY)
         {
-            let rate = self.lower_rate(now).max(proven.0 / 2.0);
+            let least = proven.0 * doubled(proven.1 + TRUST.0, now, TRUST.1);
+            let rate = self.lower_rate(now).max(least);
             (self.limit, self.late.run.0) = (Some(Limit { rate, cut_at: now, proven }), 0);
         }
     }
@@ -206,7 +224,8 @@ impl LinkRate {
         let since = now - std::mem::replace(&mut self.grown_at, now);
         if self.overdue.take(sent, !is_overdue, began.was_clear) {
             let rate = self.lower_rate(now);
-            self.limit = Some(Limit { rate, cut_at: now, proven: (rate, now) });
+            let least = rate.min(self.mean_per_s(now)) / 2.0;
+            self.limit = Some(Limit { rate, cut_at: now, proven: (least, now) });
             (self.late.run.0, self.overdue.run.0) = (0, 0);
         } else if let Some(limit) =
             self.limit.as_mut().filter(|_| !is_overdue && self.paid_at > now)
@@ -222,14 +241,17 @@ impl LinkRate {
 
     /// Gives up a limit under which the delays go on.
     fn judge_limit(&mut self, now: Instant) {
-        if self.limit.is_some() && now < self.trial_began + TRIAL.1 {
+        let rate = self.limit.map_or(f64::INFINITY, |it| it.rate);
+        // One that still falls has not been tried yet.
+        let is_falling = rate < self.trial.1 / 2.0;
+        if self.limit.is_some() && !is_falling && now < self.trial.0 + TRIAL.1 {
             return;
         }
-        self.trial_began = now;
+        self.trial = (now, rate);
         // Of readers who are mostly late by themselves, only overdue writes tell.
         let is_vain =
             (self.late.end_trial() && self.late.chance.0 < 0.75) | self.overdue.end_trial();
-        if self.limit.take_if(|_| is_vain).is_none() {
+        if self.limit.take_if(|_| is_vain && !is_falling).is_none() {
             return;
         }
         // If none has ever been in time, new connections will not be either.
@@ -246,8 +268,17 @@ impl LinkRate {
     }
 
     fn sent_per_s(&self, now: Instant) -> f64 {
-        self.sent.0 * (-now.saturating_duration_since(self.sent.1).div_duration_f64(METER)).exp2()
+        self.sent.0 / doubled(self.sent.1, now, METER)
     }
+
+    fn mean_per_s(&self, now: Instant) -> f64 {
+        self.mean / doubled(self.sent.1, now, SLOW_METER)
+    }
+}
+
+/// What one has come to by `now`, if it doubles in each `period` after `from`.
+fn doubled(from: Instant, now: Instant, period: Duration) -> f64 {
+    now.saturating_duration_since(from).div_duration_f64(period).exp2()
 }
 
 #[cfg(test)]
@@ -263,12 +294,21 @@ mod tests {
 
     /// Offers 20 MB/s to a link for 20 s. Returns what it carried in each of the last 10, and its
     /// longest queue in those. The readers' own ways add a delay to each write, by its number.
-    fn offer(bytes_per_s: f64, mut delay: impl FnMut(u32) -> Duration) -> (f64, Duration) {
+    fn offer(bytes_per_s: f64, delay: impl FnMut(u32) -> Duration) -> (f64, Duration) {
+        offer_in_turn(bytes_per_s, |_, _| 1, delay)
+    }
+
+    /// The same, where `ready` gives the writes that can go at a step, from those that still wait.
+    fn offer_in_turn(
+        bytes_per_s: f64,
+        ready: impl Fn(u32, u32) -> u32,
+        mut delay: impl FnMut(u32) -> Duration,
+    ) -> (f64, Duration) {
         let began = Instant::now();
         let (mut rate, mut free_at, mut probes) =
             (LinkRate::new(began), began, [(); 2].map(|()| VecDeque::new()));
         let (mut carried, mut longest, mut readers) = (0.0, Duration::ZERO, 0);
-        let clear = rate.began(began);
+        let (clear, mut waiting) = (rate.began(began), 0);
         for step in 0..200_000 {
             let now = began + STEP * step;
             while let Some((sent, took)) =
@@ -282,8 +322,11 @@ mod tests {
             {
                 rate.take_overdue((sent, now), took >= OVERDUE_AFTER, clear);
             }
-            let queue = free_at.saturating_duration_since(now);
-            if rate.wait_until(now).is_none() {
+            let before = free_at.saturating_duration_since(now);
+            waiting = ready(step, waiting);
+            while waiting > 0 && rate.wait_until(now).is_none() {
+                let queue = free_at.saturating_duration_since(now);
+                waiting -= 1;
                 rate.send(now, 2000);
                 if queue < Duration::from_millis(100) {
                     free_at = now + queue + Duration::from_secs_f64(2000.0 / bytes_per_s);
@@ -294,7 +337,7 @@ mod tests {
                     probes[0].push_back((now, queue + delay(readers)));
                 }
             }
-            longest = if step < 100_000 { Duration::ZERO } else { longest.max(queue) };
+            longest = if step < 100_000 { Duration::ZERO } else { longest.max(before) };
         }
         (carried, longest)
     }
@@ -304,6 +347,18 @@ mod tests {
         for link in [1e6, 7.5e6, 15e6] {
             let (carried, longest) = offer(link, |_| Duration::ZERO);
             assert!(carried > 0.8 * link, "{carried} of {link}");
+            assert!(longest < Duration::from_millis(40), "{longest:?} at {link}");
+        }
+    }
+
+    /// K2081.
+    #[test]
+    fn a_crowd_that_is_woken_at_once_does_not_overflow_a_narrow_link() {
+        // Each second, 800 readers within 8 ms.
+        let crowd = |step, waiting| waiting + if step % 10_000 < 80 { 10 } else { 0 };
+        for link in [2.5e6, 5e6, 10e6] {
+            let (carried, longest) = offer_in_turn(link, crowd, |_| Duration::ZERO);
+            assert!(carried > 0.95 * 1.6e6, "{carried} of {link}");
             assert!(longest < Duration::from_millis(40), "{longest:?} at {link}");
         }
     }
