@@ -120,6 +120,12 @@ impl<M: Machine> Log<M> {
         self.commit(command, Leaves::OnBeat).await
     }
 
+    /// The same, but it waits only while such commands are themselves many.
+    pub async fn propose_pressing(&self, command: Bytes) -> Result<M::Outcome, Unavailable> {
+        let leaves = if self.0.replica.writes.press() { Leaves::AtOnce } else { Leaves::OnBeat };
+        self.commit(command, leaves).await
+    }
+
     async fn commit(&self, command: Bytes, leaves: Leaves) -> Result<M::Outcome, Unavailable> {
         self.admit()?;
         let outcome = self.0.proposals.add(&self.0.replica, command, leaves);

@@ -6,7 +6,8 @@ use std::sync::atomic::Ordering;
 use guildhall_flow::TIMEOUT_MIN;
 use guildhall_host::FailingDuty;
 use guildhall_log::{Log, Phase, Status, Unavailable};
-use guildhall_machine::{Command, LogTime, Misdated, Outcome, View};
+use guildhall_machine::{Command, LogTime, Misdated, Outcome, View, Write};
+use guildhall_protocol::Content;
 use tokio::time::sleep;
 
 use crate::driver::Machine;
@@ -81,8 +82,17 @@ impl Shard {
         }
         let encoded = command.encode_from(Some(self.state.process()));
         match command {
-            Command::Write { .. } | Command::WriteWithContact { .. } => {
-                self.log.propose_with_others(encoded).await
+            Command::Write { tenure, writes, .. }
+            | Command::WriteWithContact { tenure, writes, .. } => {
+                // Not a join of a circle alone, which others' waits would then show.
+                let is_join = |Write { addressed, .. }: &Write| {
+                    matches!(addressed.entry.content, Content::Join { .. })
+                        && addressed.stream == tenure.group.stream()
+                };
+                match writes.iter().any(is_join) {
+                    true => self.log.propose_pressing(encoded).await,
+                    false => self.log.propose_with_others(encoded).await,
+                }
             }
             _ => self.log.propose(encoded).await,
         }

@@ -18,6 +18,8 @@ use crate::ledger::{LOSS, Ledger, Line, Window};
 pub const KEY: [u8; 32] = [7; 32];
 /// A command with this text may wait for a beat.
 pub const PATIENT: &[u8] = b"patient";
+/// One with this text waits only if there are many.
+pub const PRESSING: &[u8] = b"pressing";
 
 thread_local! {
     /// How many requests the replicas of this test have received.
@@ -213,9 +215,10 @@ impl Cluster {
             record.next_id
         };
         let command = Bytes::from([&id.to_le_bytes()[..], text].concat());
-        let number = match text == PATIENT {
-            true => log.propose_with_others(command).await?,
-            false => log.propose(command).await?,
+        let number = match text {
+            PATIENT => log.propose_with_others(command).await?,
+            PRESSING => log.propose_pressing(command).await?,
+            _ => log.propose(command).await?,
         };
         let line = window.lock().published[number];
         let mut record = self.record.lock();

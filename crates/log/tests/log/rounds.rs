@@ -7,7 +7,7 @@ use guildhall_host::Task;
 use guildhall_testhost::run;
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::{Cluster, PATIENT, REQUESTS, ms};
+use crate::cluster::{Cluster, PATIENT, PRESSING, REQUESTS, ms};
 
 #[test]
 fn a_lone_write_takes_one_round_trip() {
@@ -76,12 +76,16 @@ fn a_crowd_of_readers_waits_only_for_the_round_under_way() {
 
 /// Each replica gets a write every millisecond, and a read too if `reads`, however slow the answers are.
 fn rush(cluster: &Arc<Cluster>, reads: bool) -> Task {
+    rush_of(cluster, PATIENT, reads)
+}
+
+fn rush_of(cluster: &Arc<Cluster>, text: &'static [u8], reads: bool) -> Task {
     let cluster = cluster.clone();
     Task::spawn(async move {
         loop {
             for replica in cluster.replicas() {
                 let (writer, reader) = (cluster.clone(), cluster.clone());
-                tokio::spawn(async move { writer.propose(replica, PATIENT).await });
+                tokio::spawn(async move { writer.propose(replica, text).await });
                 if reads {
                     tokio::spawn(async move { reader.confirm(replica).await });
                 }
@@ -123,6 +127,31 @@ fn in_a_rush_all_replicas_share_one_round_on_each_beat() {
             cluster.propose(replica, b"urgent").await.unwrap();
             assert!(began.elapsed() <= ms(3), "{:?}", began.elapsed());
         }
+        drop(rush);
+        cluster.check().await;
+    });
+}
+
+/// K2187.
+#[test]
+fn pressing_writes_wait_for_no_beat_unless_they_are_the_rush() {
+    run(async {
+        let cluster = near_cluster(1).await;
+        let others = rush(&cluster, false);
+        sleep(ms(300)).await;
+        for (replica, pause) in cluster.replicas().cycle().zip(0..12) {
+            sleep(ms(pause)).await;
+            let began = Instant::now();
+            cluster.propose(replica, PRESSING).await.unwrap();
+            assert!(began.elapsed() <= ms(3), "{:?}", began.elapsed());
+        }
+        drop(others);
+        let rush = rush_of(&cluster, PRESSING, false);
+        sleep(ms(300)).await;
+        let before = REQUESTS.get();
+        sleep(ms(400)).await;
+        let requests = REQUESTS.get() - before;
+        assert!((300..=430).contains(&requests), "{requests} requests");
         drop(rush);
         cluster.check().await;
     });
