@@ -70,3 +70,12 @@ So it is open. The expected failure is `a_hint_that_was_asked_just_before_a_hand
 Its disks from before the handoff then show at the next start, whoever else is cut off. `a_source_that_goes_back_to_just_before_its_handoff_is_told_so_by_its_witness` is the test.
 
 The age of a hint's word matters only beside a former server that signs: a liar, one under that limit, or one that a person has risked. It stays a price that the manual states, with its expected failure.
+
+## The standby is waited for again
+
+**Fixed.** To spare newcomers a silent standby's second ([K733](K733-a-silent-standby-delays-newcomers.md)), both clients had stopped waiting for its word. But a group is also rescued from a server that lies, and with two servers every rescue from a silent one takes the risk.
+A newcomer then got the old server's receipt, although the standby would have told them in time. That was a weaker promise than 0.6.0's. The standby is now a hint like any other.
+
+A frozen standby and a distant one that has rescued the group are alike until the latter speaks, so no client can have both. The second that it costs is [K2181](K2181-a-silent-hint-slows-every-newcomer.md). A live standby's vouch comes with the answer, and costs nothing.
+
+**Test.** `strays::so_does_the_default_client_after_a_rescue_that_risked_a_fork` was the expected failure.

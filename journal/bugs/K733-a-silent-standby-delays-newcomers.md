@@ -37,3 +37,7 @@ By the third tester of stores and rescues, a model. Nothing was built.
 Since [two of three](../decisions/two-of-three.md), a rescue serves only once the old server cannot sign, with or without a witness. So the first row no longer holds, and both clients ask the standby without waiting for it.
 
 **What it costs.** If the old server lies, or a person has risked a fork, a newcomer whose link names no other honest server gets that server's receipt first, and hears of the rescue a round trip later. A client with `vouches` off still waits.
+
+## Open again
+
+That cost was a wrong answer, so [the wait is back](K61-a-former-authority-gives-receipts.md#the-standby-is-waited-for-again). What is left is K2181, and `a_silent_standby_delays_no_newcomer` is one of its expected failures.

@@ -54,13 +54,13 @@ impl AskedSources {
         self.asked.retain(|it| sources.iter().any(|source| Arc::ptr_eq(source, &it.source)));
     }
 
-    /// Notes a question that is under way. Answers wait for any `end`, unless it is likely to meet silence.
-    pub fn begin(&mut self, source: Arc<Link>, end: Option<End>, clock: &dyn Clock) {
+    /// Notes a question that is under way. Answers wait for its `end`, unless it is likely to meet silence.
+    pub fn begin(&mut self, source: Arc<Link>, end: End, clock: &dyn Clock) {
         let (last, silence) = (self.of(&source), self.silences.get(&source.server()));
         let is_awaited = last.is_none_or(|last| !last.is_silent)
             && !silence.is_some_and(|it| it.is_expected(clock.wall().as_secs() as Time));
         let (failing_since, awaited) =
-            (last.and_then(|it| it.failing_since), end.filter(|_| is_awaited));
+            (last.and_then(|it| it.failing_since), is_awaited.then_some(end));
         self.set(Asked { source, at: Moment::now(clock), is_silent: true, failing_since, awaited });
     }
 

@@ -150,9 +150,6 @@ impl Group {
             sources
                 .push(drawn.swap_remove(self.client().random().below(drawn.len() as u64) as usize));
         }
-        // No honest authority signs beside a rescue, so a standby's word may come after the answer.
-        let standby = finder.directory.usable().and_then(|it| it.provisions().standby);
-        let standby = standby.filter(|_| self.client().options().vouches);
         for source in sources {
             let question = tokio::spawn(self.clone().question(source.clone(), routing));
             let link = source.clone();
@@ -163,8 +160,7 @@ impl Group {
                     () = link.until_unreached(DIAL_HEAD_START, DIAL_PATIENCE) => {}
                 }
             };
-            let end = Some(end.boxed().shared()).filter(|_| standby != Some(source.server()));
-            finder.sources.begin(source, end, &*self.client().clock());
+            finder.sources.begin(source, end.boxed().shared(), &*self.client().clock());
         }
     }
 

@@ -172,9 +172,7 @@ export class Corroboration {
       if (outcome === "Answered") directory.silences.delete(source.server);
       if (source.server !== directory.chain?.current.server) source.disconnect();
     });
-    // No honest authority signs beside a rescue, so a standby's word may come after the answer.
-    const isStandby = this.user.vouches && source.server === directory.usable?.provisions.standby;
-    if (!isStandby && !last?.isSilent && !(silence && isExpected(silence))) asked.awaited = ended;
+    if (!last?.isSilent && !(silence && isExpected(silence))) asked.awaited = ended;
     this.asked.set(source, asked);
   }
 }
