@@ -75,5 +75,29 @@ It also left out groups with a standby, of which [K1320](K1320-a-standby-vouched
 | A stream's 1,025th jump | **Fixed.** The start holds its group, and the reopening gives new positions. It had gone on with the old ones. |
 | A circle or a channel that its first entry makes again | **Fixed.** One whose entry could be from before the start jumps at once. That is every one made in the first three minutes. Only position 0 is shared, by the same entry. |
 | Saved commits on disks that all go back | No disk has them. It can only be noticed, by a witness or a member. |
-| A copy of a clean stop, with nobody to ask | The third limit of [two of three](../decisions/two-of-three.md): its bytes are those of a restart. A jump at every start would keep positions apart, and would hold each group after 1,024 restarts. |
+| A copy of a clean stop, with nobody to ask | **Fixed**, after a second reader had called it a price. See below. |
 | A snapshot of memory | The first limit. The process resumes in the state of one that was paused, randomness included, so it does what that one does until a witness answers its next tick. |
+
+## A copy of a clean stop
+
+To stop a server before its snapshot is what a careful operator does. So a server that names no witness now jumps at every start of enough replicas to have lost a commit. One that names a witness has each start recorded there, which shows the copy.
+
+| Option, by reasoning | Verdict |
+|---|---|
+| Count such a start as unclean | Two lines. But a restarted witness would then renew nothing beside a dead standby, and a home of another version would hold up each restart. |
+| Jump only while half of a stream's 1,024 are left | No restart would ever hold a group, but the bug would return unannounced. |
+| **A third origin, which jumps and does nothing else** | Chosen. |
+
+**Cost.** With no witness, a stream that is written after a restart of all replicas takes a jump, and 16 bytes in each snapshot. After 1,024 of those the next start holds its group for `server reopen`: in under three years, if all are restarted each night. A rolling restart costs nothing.
+
+**Test.** `jumps::nor_does_it_after_a_copy_of_a_clean_stop`.
+
+## The argument for the rest
+
+| What stays | The other world, in which the server has the same bytes and must go on |
+|---|---|
+| All disks go back, and the server serves without saved commits until someone who knows is heard | The power was cut at the moment of the snapshot. This is the third limit. |
+| A snapshot of memory uses positions again | The machines were paused. Whatever the process does next, it did after the snapshot too, and only a question to another server before each commit could tell. This is the first limit. |
+| A write that was under way at the snapshot lands before the jump | It had a receipt, and the power was cut. [K1800](K1800-a-replica-that-ran-on-was-behind.md) has that argument. |
+
+The expected failure of the first is `jumps::a_server_with_nobody_to_ask_notices_that_all_its_disks_have_gone_back`. The simulated machines cannot copy a process's memory, so the second has none.

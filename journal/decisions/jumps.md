@@ -47,7 +47,7 @@ One commit in each stream that is written after such a start, and 16 bytes in ea
 
 ## What stays
 
-- A copy of all disks that was taken after a clean stop, and that nothing shows to be a copy. So does a snapshot of the machines' memory.
+- A snapshot of the machines' memory. A copy of a clean stop [now jumps too](../bugs/K6-a-source-learns-that-it-handed-off.md#a-copy-of-a-clean-stop), unless a witness would show it.
 - Two reopenings that draw one loss number share the positions of their loss slots, and of any list of missing texts. Those have no receipts.
 - A command that only a minority's disk had at the snapshot may commit before the draw, at a position that the lost future gave to another.
 - A stream's 1,025th jump is not made. Its group is held instead.

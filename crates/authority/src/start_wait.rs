@@ -8,7 +8,7 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use guildhall_flow::{LEASE, UPKEEP_PERIOD};
-use guildhall_machine::{Command, FORMAT, Group, HomeStep};
+use guildhall_machine::{Command, Group, HomeStep};
 use guildhall_protocol::{GroupId, Hint, Problem};
 use guildhall_replica::{Answer, Shard};
 
@@ -22,7 +22,7 @@ impl Authority {
 
     /// Whether this start followed no clean stop. Earlier releases left no mark of one.
     fn may_be_snapshot(&self) -> bool {
-        self.replica.opened_format == FORMAT && self.replica.shards[0].log.has_found_restart()
+        !self.replica.is_just_upgraded() && self.replica.shards[0].log.has_found_crash()
     }
 
     /// The witnesses of `group` that have filed its chain, and then its standby. Empty without the former.

@@ -165,11 +165,11 @@ pub fn own_report(replica: &Replica) -> Report {
     let (history, offer) = (lineage.history, lineage.best_offer());
     let term = replica.wal.ballot().term;
     let is_recording_loss = has_found_loss && replica.losses.unrecorded().is_some();
-    let has_found_restart = replica.state.lock().has_found_restart;
+    let restart = replica.state.lock().restart;
     let standing = Standing {
         is_recording_loss,
         origin: restarts::origin(replica, history),
-        has_found_restart,
+        restart,
         last,
         is_own,
         is_copy,

@@ -63,13 +63,16 @@ pub fn memberships_that_count<'a>(
     counting
 }
 
-/// How a replica's process has begun.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// How a replica's process has begun. The least trusted comes first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Origin {
     /// From a crash, or from any copy of the disk of a running replica.
     #[default]
     Unclean,
+    /// From a clean stop, or from any copy of the disk as that left it.
     Clean,
+    /// The same, where such a copy would show in another way.
+    Witnessed,
     /// It has caught up since, and so holds all that it has acknowledged.
     RanOn,
 }
@@ -82,8 +85,8 @@ pub struct Standing {
     /// It has passed its gate by a loss, which the log has yet to record.
     pub is_recording_loss: bool,
     pub origin: Origin,
-    /// It was started in a [restart](crate::restarts), which it has seen named.
-    pub has_found_restart: bool,
+    /// It was started in a [restart](crate::restarts), which it has seen named, from this worst origin.
+    pub restart: Option<Origin>,
     /// Its data is whole and its own: not empty, still being filled, or a copy of another's.
     pub is_own: bool,
     /// Its files were copied or have gone back, and have not caught up since.

@@ -81,7 +81,7 @@ mod watermarks;
 mod wire;
 
 pub use config::{Config, OpenError};
-pub use gate::Report;
+pub use gate::{Origin, Report};
 pub use guildhall_flow::Unavailable;
 pub use history::History;
 pub use lending::Lent;

@@ -177,7 +177,12 @@ impl<M: Machine> Log<M> {
 
     /// Whether this process was started in a restart.
     pub fn has_found_restart(&self) -> bool {
-        self.0.replica.state.lock().has_found_restart
+        self.0.replica.state.lock().restart.is_some()
+    }
+
+    /// Whether some voter of that restart had not stopped in good order.
+    pub fn has_found_crash(&self) -> bool {
+        self.0.replica.state.lock().restart == Some(crate::Origin::Unclean)
     }
 
     /// Returns once calls are no longer refused outright.

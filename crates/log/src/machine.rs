@@ -8,14 +8,15 @@ use futures::future::BoxFuture;
 
 use crate::history::History;
 
-/// What a machine does when so many voters start together, and not all from a clean stop, that their disks may
-/// have gone back: a *restart*.
+/// What a machine does when so many voters start together that their disks may have gone back unnoticed:
+/// a *restart*.
 pub trait Restarts: Send + Sync {
-    /// Whether this replica's last process stopped in good order, in this history.
-    fn has_stopped_cleanly(&self, history: History) -> bool;
+    /// How this replica's process has begun, in this history.
+    fn origin(&self, history: History) -> crate::Origin;
 
     /// The command that records the restart of `term`. It may be applied more than once, and late.
-    fn command(&self, history: History, term: u64) -> Bytes;
+    /// It `is_clean` if all those voters are known to have stopped in good order.
+    fn command(&self, history: History, term: u64, is_clean: bool) -> Bytes;
 }
 
 /// A deterministic state machine. Its methods never block: slow work is in the futures and

@@ -1,5 +1,5 @@
-//! A *restart*: so many voters have started together, and not all from a clean stop, that their disks may
-//! have gone back with commands that no other replica has.
+//! A *restart*: so many voters have started together that their disks may have gone back, with commands
+//! that no other replica has, and nothing else would show it.
 //!
 //! A replica that finds this at its gate begins a new term, which names the restart. Every quorum has such
 //! a replica in it, and its messages name the restart until that is recorded. So the leader knows of it in
@@ -17,29 +17,24 @@ use crate::membership::Placed;
 use crate::next_round::Leaves;
 use crate::replica::Replica;
 
-/// Whether `all`, the standings at a gate, show a restart. Those that are `lost` have none.
-pub fn is_restart(
+/// The worst origin in the restart that `all`, the standings at a gate, show. Those that are `lost` have none.
+fn restart_among(
     memberships: &[Placed],
     all: &BTreeMap<usize, Standing>,
     lost: &BTreeSet<usize>,
-) -> bool {
-    let origin = |number| all.get(&number).map(|it| it.origin);
-    let is_starting = |it| origin(it).map_or(lost.contains(&it), |it| it != Origin::RanOn);
-    let is_unclean = |it| is_starting(it) && origin(it) != Some(Origin::Clean);
-    all.values().any(|it| it.last.is_some())
-        && memberships.iter().any(|Placed { membership: it, .. }| {
-            (!it.survives(is_starting) || it.is_quorum(is_starting))
-                && it.electorate().any(is_unclean)
-        })
+) -> Option<Origin> {
+    let unheard = |it| if lost.contains(&it) { Origin::Unclean } else { Origin::RanOn };
+    let origin = |number| all.get(&number).map_or(unheard(number), |it| it.origin);
+    let is_starting = |it| origin(it) != Origin::RanOn;
+    let memberships = memberships.iter().map(|it| &it.membership);
+    let started = memberships.filter(|it| !it.survives(is_starting) || it.is_quorum(is_starting));
+    let worst = started.flat_map(|it| it.electorate()).map(origin).min()?;
+    (worst < Origin::Witnessed && all.values().any(|it| it.last.is_some())).then_some(worst)
 }
 
 pub fn origin(replica: &Replica, history: Option<History>) -> Origin {
-    let is_clean = || Some(replica.on_restart.as_ref()?.has_stopped_cleanly(history?));
-    match replica.state.lock().has_caught_up {
-        true => Origin::RanOn,
-        false if is_clean() == Some(true) => Origin::Clean,
-        false => Origin::Unclean,
-    }
+    let found = || Some(replica.on_restart.as_ref()?.origin(history?));
+    if replica.state.lock().has_caught_up { Origin::RanOn } else { found().unwrap_or_default() }
 }
 
 /// Judges the answers at the gate. Returns whether this replica must name a restart.
@@ -48,23 +43,25 @@ pub fn judge(replica: &Replica, own: Standing) -> bool {
     let memberships = state.gate.memberships();
     let mut all = BTreeMap::from_iter(state.gate.reports().iter().map(|it| (*it.0, it.1.standing)));
     // Such a peer has counted this very process, which has acknowledged nothing since.
-    let is_named = all.iter().any(|(peer, it)| {
-        it.has_found_restart && it.stage != Stage::Asking && state.starts[*peer] > 0
-    });
-    let is_named = is_named && own.origin != Origin::RanOn;
+    let past =
+        all.iter().filter(|(peer, it)| it.stage != Stage::Asking && state.starts[**peer] > 0);
+    let named = past.filter_map(|(_, it)| it.restart).min().filter(|_| own.origin != Origin::RanOn);
     all.insert(number, own);
-    let is_found = replica.on_restart.is_some()
+    let may_find = replica.on_restart.is_some()
         && own.origin != Origin::RanOn
-        && memberships.iter().any(|it| it.membership.electorate().any(|it| it == number))
-        && is_restart(&memberships, &all, state.gate.lost());
-    state.has_found_restart |= is_found || is_named;
-    is_found && !is_named
+        && memberships.iter().any(|it| it.membership.electorate().any(|it| it == number));
+    let found = restart_among(&memberships, &all, state.gate.lost()).filter(|_| may_find);
+    state.restart = [state.restart, found, named].into_iter().flatten().min();
+    found.is_some_and(|found| named.is_none_or(|named| found < named))
 }
 
 /// The term of a restart that still needs its record, and that.
 pub fn due(replica: &Replica) -> Option<(u64, Bytes)> {
     let (term, history) = (replica.restarts.unrecorded()?, replica.wal.progress().history?);
-    Some((term, replica.on_restart.as_ref()?.command(history, term)))
+    // Of any but the one in which it was started, it knows only the term.
+    let is_first = !replica.restarts.is_any_recorded();
+    let is_clean = is_first && replica.state.lock().restart == Some(Origin::Clean);
+    Some((term, replica.on_restart.as_ref()?.command(history, term, is_clean)))
 }
 
 /// Commits the record of a restart that still needs one. `None` unless this replica leads.
@@ -76,13 +73,16 @@ pub async fn record(replica: &Replica) -> Option<()> {
 }
 
 #[test]
-fn it_takes_enough_starters_to_have_lost_a_commit_and_one_that_did_not_stop_cleanly() {
+fn it_takes_enough_starters_to_have_lost_a_commit_and_one_whose_copy_would_not_show() {
     let last = Some(crate::entry::Position { term: 1, index: 1 });
     for (voters, origins, expected) in [
         (3, "URR", false),
         (3, "UUR", true),
         (3, "CUR", true),
-        (3, "CCC", false),
+        (3, "WWW", false),
+        (3, "WWC", true),
+        (3, "CRR", false),
+        (3, "CCC", true),
         (3, "CCU", true),
         (2, "URU", false),
         (2, "UUR", true),
@@ -94,13 +94,15 @@ fn it_takes_enough_starters_to_have_lost_a_commit_and_one_that_did_not_stop_clea
         let standing = |letter| {
             let origin = match letter {
                 'R' => Origin::RanOn,
+                'W' => Origin::Witnessed,
                 'C' => Origin::Clean,
                 _ => Origin::Unclean,
             };
             Standing { origin, last, ..Standing::default() }
         };
         let all = origins.chars().map(standing).enumerate().collect();
-        let found = is_restart(&[Placed { position: last, membership }], &all, &BTreeSet::new());
-        assert_eq!(found, expected, "{voters} voters, {origins}");
+        let found = restart_among(&[Placed { position: last, membership }], &all, &BTreeSet::new());
+        let worst = if origins.contains('U') { Origin::Unclean } else { Origin::Clean };
+        assert_eq!(found, expected.then_some(worst), "{voters} voters, {origins}");
     }
 }

@@ -44,8 +44,8 @@ impl View {
             Command::Found { known, key } => self.found(known, key),
             Command::Sleep(step) => Some(self.sleep_step(step)),
             Command::Emptied(is_emptied) => Some(self.set_emptied(is_emptied)),
-            Command::Restarted { branch, term, salt, is_witnessed } => {
-                self.restarted((branch, term), salt, is_witnessed, changes)
+            Command::Restarted { branch, term, salt, keeps_leases } => {
+                self.restarted((branch, term), salt, keeps_leases, changes)
             }
             Command::Tick => Some(Outcome::Done),
             Command::MarkHold => {

@@ -235,8 +235,9 @@ pub enum Command {
         branch: u64,
         term: u64,
         salt: Salt,
-        /// Whether the server names a witness, which would show that its disks have gone back.
-        is_witnessed: bool,
+        /// Whether the stop was clean, or the server names a witness, which would show that its disks have
+        /// gone back. Otherwise its rows as a standby and a witness are in doubt.
+        keeps_leases: bool,
     },
     /// Sets what [`View::is_emptied`](crate::View::is_emptied) says.
     Emptied(bool),

@@ -1,4 +1,4 @@
-//! After an unclean stop of most replicas, the disks may be an older snapshot's. So each stream
+//! After a stop of most replicas that was unclean, or that no witness records, the disks may be an older snapshot's. So each stream
 //! [jumps](guildhall_protocol::Jumps) before its next commit.
 //!
 //! No stream is marked for that, so an idle one costs nothing. Whether one is due follows from its last
@@ -17,7 +17,7 @@ use crate::history::Stream;
 /// How many positions a jump may land on.
 const CHOICES: u64 = JUMP_POSITIONS.end - JUMP_POSITIONS.start;
 
-/// A log's last unclean start.
+/// A log's last such start.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Restart {
     pub(crate) branch: u64,

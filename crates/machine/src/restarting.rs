@@ -18,7 +18,7 @@ impl View {
         &mut self,
         (branch, term): (u64, u64),
         salt: Salt,
-        is_witnessed: bool,
+        keeps_leases: bool,
         changes: &mut Changes,
     ) -> Option<Outcome> {
         self.restart
@@ -26,7 +26,7 @@ impl View {
             .is_none_or(|it| it.branch != branch || it.term < term)
             .then_some(())?;
         // Nobody would tell this server that it has given a word since, or rescued a group.
-        if !is_witnessed {
+        if !keeps_leases {
             self.leases
                 .doubt(u64::from_le_bytes(std::array::from_fn(|at| salt[salt.len() - 1 - at])));
         }

@@ -181,7 +181,7 @@ fn a_restart_holds_a_group_that_has_a_stream_with_no_jump_left() {
         assert!(view.groups[&id].tenure.governs());
         assert_eq!(view.groups[&id].streams[&stream].jumps().len(), jumps);
         let (term, salt) = (jumps as u64, u128::to_le_bytes(jumps as u128));
-        let restarted = Command::Restarted { branch: 1, term, salt, is_witnessed: false };
+        let restarted = Command::Restarted { branch: 1, term, salt, keeps_leases: false };
         view.apply(NOW, restarted, &mut changes);
         view.make_jumps(id, &mut changes);
     }

@@ -105,6 +105,11 @@ impl Config {
         self.members().into_keys().filter(move |&replica| replica != own)
     }
 
+    /// Whether it names another server as its witness.
+    pub(crate) fn has_witness(&self) -> bool {
+        self.witness.as_ref().is_some_and(|it| it.server != self.key.public())
+    }
+
     /// Whether it has enough voters to keep groups.
     pub fn can_govern(&self) -> bool {
         planned_voters(&self.members()).len() >= GOVERNING_VOTERS_MIN

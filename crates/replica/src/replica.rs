@@ -2,6 +2,7 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use futures::future::{join, join_all, try_join_all};
 use guildhall_flow::UPKEEP_PERIOD;
@@ -124,6 +125,12 @@ impl Replica {
         }
         *self.policy.write() = Arc::new(config);
         has_moved
+    }
+
+    /// Whether it was started on an earlier release's files. A young log has no checkpoint to say so.
+    pub fn is_just_upgraded(&self) -> bool {
+        self.opened_format < guildhall_machine::FORMAT
+            || self.shards[0].state.has_earlier_commands.load(Ordering::Relaxed)
     }
 
     /// Tells each of the group's homes that has a trunk here which server `id` is about to hand to.

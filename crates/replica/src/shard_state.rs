@@ -65,6 +65,8 @@ pub struct ShardState {
     pub keeps_up: AtomicBool,
     pub checkpoints: Checkpoints,
     pub(crate) fold_mark: FoldMark,
+    /// Whether this process has applied a command of an earlier release.
+    pub(crate) has_earlier_commands: AtomicBool,
     pub(crate) stop_marks: crate::stop_marks::StopMarks,
     pub comparison: Comparison,
     pub(crate) cuts: Cuts,
@@ -89,21 +91,19 @@ pub struct ShardState {
 }
 
 impl guildhall_log::Restarts for ShardState {
-    fn has_stopped_cleanly(&self, history: guildhall_log::History) -> bool {
-        self.stop_marks.has(history)
+    fn origin(&self, history: guildhall_log::History) -> guildhall_log::Origin {
+        self.stop_marks.origin(history, self.config.has_witness())
     }
 
-    fn command(&self, history: guildhall_log::History, term: u64) -> bytes::Bytes {
+    fn command(&self, history: guildhall_log::History, term: u64, is_clean: bool) -> bytes::Bytes {
         // A restored machine's randomness may be its snapshot's.
         let (mut salt, now) = (self.salt(), self.host.clock.wall().as_nanos() as u64);
         salt.iter_mut().rev().zip(now.to_le_bytes()).for_each(|(byte, it)| *byte ^= it);
-        let witness = self.config.witness.as_ref();
-        let is_witnessed = witness.is_some_and(|it| it.server != self.config.key.public());
         let command = guildhall_machine::Command::Restarted {
             branch: history.branch,
             term,
             salt,
-            is_witnessed,
+            keeps_leases: is_clean || self.config.has_witness(),
         };
         command.encode_from(Some(self.process()))
     }
@@ -136,6 +136,7 @@ impl ShardState {
             fanout,
             keeps_up: AtomicBool::new(false),
             fold_mark: FoldMark::default(),
+            has_earlier_commands: false.into(),
             stop_marks: Default::default(),
             comparison: Comparison::default(),
             cuts: Cuts::default(),

@@ -1,7 +1,7 @@
 //! The files that clean stops leave, by which a log [tells a restart](guildhall_log::Restarts).
 
 use guildhall_host::Disk;
-use guildhall_log::History;
+use guildhall_log::{History, Origin};
 
 use crate::Config;
 
@@ -29,8 +29,14 @@ impl StopMarks {
         Self { log, names }
     }
 
-    pub fn has(&self, history: History) -> bool {
-        [self.name(history), seeded_mark(self.log)].iter().any(|it| self.names.contains(it))
+    /// A witness records each start, and so would show a copy of a clean stop.
+    pub fn origin(&self, history: History, has_witness: bool) -> Origin {
+        match self.names.contains(&self.name(history)) {
+            _ if self.names.contains(&seeded_mark(self.log)) => Origin::Witnessed,
+            true if has_witness => Origin::Witnessed,
+            true => Origin::Clean,
+            false => Origin::Unclean,
+        }
     }
 
     /// It names the history's branch, which is another after a restore, or once copies are confirmed.

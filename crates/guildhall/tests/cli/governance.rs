@@ -3,6 +3,7 @@
 use std::fs;
 
 use guildhall::failure::Kind;
+use guildhall::local::LocalServer;
 use rustix::process::Signal;
 
 use crate::fixture::{
@@ -130,6 +131,14 @@ fn a_server_takes_only_what_its_operator_allows() {
     assert_eq!(bob.column("send Mine still here", "tenure"), [0]);
 }
 
+/// An honest server's positions would jump at its next start.
+fn forbid_jump(server: &LocalServer) {
+    for (replica, log) in (0..3).flat_map(|it| (0..3).map(move |log| (it, log))) {
+        fs::write(server.config.directory(replica).join(guildhall_server::seeded_mark(log)), "")
+            .unwrap();
+    }
+}
+
 #[test]
 fn a_receipt_in_the_profile_is_checked_after_others_write_past_it() {
     let world = World::new();
@@ -138,6 +147,7 @@ fn a_receipt_in_the_profile_is_checked_after_others_write_past_it() {
     let bob = world.member("bob", &link);
     let data = server.config.directory(0).parent().unwrap().to_owned();
     stop_all(&mut server, Signal::TERM);
+    forbid_jump(&server);
     copy_tree(&data, &world.path().join("earlier"));
     start(&mut server);
     ada.ok("send Guild saved");
@@ -145,11 +155,6 @@ fn a_receipt_in_the_profile_is_checked_after_others_write_past_it() {
     stop_all(&mut server, Signal::TERM);
     fs::remove_dir_all(&data).unwrap();
     copy_tree(&world.path().join("earlier"), &data);
-    // An honest one's positions would jump.
-    for (replica, log) in (0..3).flat_map(|it| (0..3).map(move |log| (it, log))) {
-        let mark = server.config.directory(replica).join(guildhall_server::seeded_mark(log));
-        fs::write(mark, "").unwrap();
-    }
     start_on_copies(&mut server);
     bob.ok("send Guild another history");
     bob.ok("send Guild and more");
@@ -164,6 +169,7 @@ fn a_forking_server_is_caught_with_evidence() {
     let bob = world.member("bob", &link);
     let data = server.config.directory(0).parent().unwrap().to_owned();
     stop_all(&mut server, Signal::TERM);
+    forbid_jump(&server);
     copy_tree(&data, &world.path().join("earlier"));
     start(&mut server);
     ada.ok("send Guild one history");
@@ -173,11 +179,6 @@ fn a_forking_server_is_caught_with_evidence() {
     stop_all(&mut server, Signal::TERM);
     fs::remove_dir_all(&data).unwrap();
     copy_tree(&world.path().join("earlier"), &data);
-    // An honest one's positions would jump.
-    for (replica, log) in (0..3).flat_map(|it| (0..3).map(move |log| (it, log))) {
-        let mark = server.config.directory(replica).join(guildhall_server::seeded_mark(log));
-        fs::write(mark, "").unwrap();
-    }
     start_on_copies(&mut server);
     bob.ok("send Guild another history");
     fs::write(ada.profile.join("evidence"), "in the way").unwrap();

@@ -127,7 +127,7 @@ impl Replica {
             gate: Gate::default(),
             raft: None,
             has_caught_up: false,
-            has_found_restart: false,
+            restart: None,
             backlog_end: None,
             ballot: Ballot::spent(wal.ballot().term),
             contact_at: None,

@@ -19,8 +19,8 @@ pub struct State {
     pub raft: Option<Raft>,
     /// Whether this process has ever opened its gate.
     pub has_caught_up: bool,
-    /// Whether it was started in a [restart](crate::restarts).
-    pub has_found_restart: bool,
+    /// The worst origin in the [restart](crate::restarts) in which it was started, if it was.
+    pub restart: Option<crate::Origin>,
     /// The last entry that any replica had when this one passed the gate.
     pub backlog_end: Option<Position>,
     /// The last synced ballot.

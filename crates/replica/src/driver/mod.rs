@@ -86,6 +86,9 @@ impl Machine {
         self.bytes_since += self.deferred.apply_before(&command, &mut self.view, &mut self.changes);
         self.bytes_since += logged.len();
         self.view.replay_as(format);
+        if format < guildhall_machine::FORMAT {
+            self.state.has_earlier_commands.store(true, Ordering::Relaxed);
+        }
         if period(time) != period(self.view.time) && self.deferred.is_empty() {
             let sample = (period(time), Arc::new(self.view.clone()));
             *self.state.comparison.sample.lock() = Some(sample);

@@ -5,6 +5,7 @@ use guildhall_protocol::verify::Commit;
 use guildhall_protocol::{
     Addressed, Content, Frame, Policy, Refusal, Setting, StreamId, TailMode, Window,
 };
+use guildhall_server::Config;
 use guildhall_testhost::World;
 
 use crate::harness::*;
@@ -36,6 +37,36 @@ fn a_server_with_no_witness_uses_no_position_twice() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
         assert!(!forks_after_a_rollback(&scene).await, "one position has two receipts");
+    });
+}
+
+/// K6
+#[test]
+fn nor_does_it_after_a_copy_of_a_clean_stop() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (site, writer) = (&scene.first, scene.member().await);
+        site.stop_all().await;
+        let disks = site.back_up();
+        site.start_all().await;
+        let position = scene.say("saved").await;
+        site.restore(&disks).await;
+        let sent = writer.group.send_text(scene.stream, "another").await.unwrap();
+        assert_ne!(sent.position(), position, "one position has two receipts");
+    });
+}
+
+/// A stated limit: the disks are those of a power cut in which no commit was lost.
+#[test]
+#[should_panic(expected = "K6: it serves without a saved commit")]
+fn a_server_with_nobody_to_ask_notices_that_all_its_disks_have_gone_back() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (reader, disks) = (scene.member().await, scene.first.back_up());
+        scene.say("saved").await;
+        scene.first.restore(&disks).await;
+        let is_served = reader.group.snapshot().await.is_ok();
+        assert!(!is_served, "K6: it serves without a saved commit");
     });
 }
 
@@ -78,9 +109,11 @@ fn one_backup_that_is_reopened_twice_shares_no_position_whatever_is_drawn() {
 }
 
 #[test]
-fn only_an_unclean_stop_of_all_replicas_makes_a_jump_and_only_in_streams_that_are_written() {
+fn with_a_witness_only_an_unclean_stop_of_all_makes_a_jump_and_only_in_streams_that_are_written() {
     run(async {
-        let scene = Scene::new(Policy::Full).await;
+        let config = Config { witness: Some(config("witness", 1).hint()), ..config("first", 3) };
+        let scene = Scene::configured(1, config, Policy::Full).await;
+        let _witness = scene.home("witness").await;
         let (site, circle, stranger) =
             (&scene.first, scene.circle(&[]).await, scene.member().await);
         let mut last = scene.say("first").await;
