@@ -33,3 +33,14 @@ and no round is answered before it. A witness then renews nothing until the stan
 **What stays is the design's second limit.** A copy of a clean stop is a plain restart. And either may forget a dismissal or a change of witness, and so let a rescue serve. Only the group's server could remind it, and a rescue after a power cut must work when that one is dead, on the same bytes.
 
 **Test.** `a_witness_or_a_standby_that_goes_back_with_no_witness_of_its_own_renews_nothing`.
+
+## The argument for the rest
+
+Take a witness W that names no witness of its own. A standby is alike.
+
+| W forgets | In the other world | What a fix would have to give up |
+|---|---|---|
+| Its word, by going back to a clean stop | It was only restarted, and the standby is dead. | It gets the same bytes in both. Then a restart of W would stop each group whose standby is dead. |
+| A dismissal, or a change of witness | Its power was cut, and the group's server is dead. | Again the same bytes. Then no rescue would work without the risk after a power cut that takes both. |
+
+Only a fourth server can tell the two apart, and naming one closes both rows. The expected failures are `a_witness_with_nobody_to_ask_that_goes_back_to_a_clean_stop_renews_nothing` and `nor_does_one_that_goes_back_to_before_a_dismissal_give_its_word`.

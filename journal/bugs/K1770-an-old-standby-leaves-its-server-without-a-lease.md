@@ -13,15 +13,19 @@
 
 The lookout only adds a condition to signing, and no rescue rests on it.
 
-**What stays.** A standby of 0.6.0 asks for nobody's word. If it rescues while the upgraded server still reaches it or the lookout, the two cannot tell each other, and the group forks until they can. That is a rescue with `--risk-fork` under another name, and the manual says so. It ends with the standby's upgrade.
-
 **Tests.** `in_each_order_of_upgrades_a_group_goes_on_and_its_server_stops_once_it_is_cut_off`, which grew from the expected failure, and `a_standby_rescues_from_no_server_of_another_release…`. `starts::a_witness_that_speaks_another_version_stops_no_group` has its standby back.
 
-## No design closes the rest
+## Where the two are not cut off
 
-The standby's code is released, and rescues on its owner's order whatever this server does. Take an upgraded server that reaches the lookout, and is cut off from the standby. In one world the standby is dead, and in the other it has rescued the group.
-The lookout cannot read what the standby says. So the server gets the same bytes in both, and either stops in both or signs in both. To stop lets a dead standby of 0.6.0 stop a group that it did not stop before the upgrade.
+**Fixed.** A second reader had called this a price. I had taken it for a second wire. But the call by which servers compare chains, and its answer, have not changed in a byte but the version. And before a rescue serves, 0.6.0 makes that call to the old server for 12 s.
 
-A second wire, at the server and at the lookout, would tell it sooner where there is no such cut. It would not bind the standby to wait for that.
+So a server now takes that one call in wire 5, and repeats it so to a server that refuses wire 6. It stands down before the rescue serves, as it did under 0.6.0. In case a cut hid those 12 s, it also asks such a standby, at most 30 s apart. That costs a call for each group, until the standby is upgraded.
 
-**Expected failure.** `two_of_three::a_server_stops_once_a_standby_that_speaks_another_version_has_rescued`. Its standby is this release's, with the risk taken and its version refused.
+**Tests.** `a_server_stands_down_when_a_standby_of_the_earlier_release_shows_it_a_rescue` and `it_asks_such_a_standby_itself_once_a_cut_has_ended`.
+
+## No design closes it behind a cut
+
+The standby's code is released, and rescues on its owner's order whatever this server does. Take an upgraded server that reaches the lookout, while both are cut off from the standby. In one world the standby is dead, and in the other it has rescued the group.
+The server gets the same bytes in both, and either stops in both or signs in both. To stop lets a dead standby stop a group, which it did not under 0.6.0. That release has the same fork, with a home on each side of the cut. It ends with the cut, or cannot begin after the standby's upgrade.
+
+**Expected failure.** `two_of_three::a_server_stops_once_a_standby_of_the_earlier_release_has_rescued_behind_a_cut`. Its standby is this release's, with the risk taken and its version set back.

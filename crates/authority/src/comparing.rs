@@ -150,6 +150,18 @@ impl Comparisons {
 }
 
 impl Authority {
+    /// Compares those of `chains` whose standby is at `link`, and speaks another version. Its own calls, which
+    /// come before a rescue serves, may have met a cut.
+    pub(crate) async fn look_for_rescues(&self, link: &Peer, chains: &[Arc<Chain>]) {
+        let mut groups = chains.iter().filter(|it| it.provisions().standby == Some(link.server()));
+        let mut ask = || Some(self.compare((link, Lane::Live), groups.next()?.group(), None));
+        let mut answers =
+            FuturesUnordered::from_iter(std::iter::from_fn(&mut ask).take(SHOWN_AT_ONCE));
+        while let Some(Some(_)) = answers.next().await {
+            answers.extend(ask());
+        }
+    }
+
     /// Hears the server at `link`, and shows it `ours` if need be. Returns whether it may know the group.
     async fn reconcile(
         self: &Arc<Self>,

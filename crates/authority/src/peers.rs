@@ -8,8 +8,8 @@ use bytes::Bytes;
 use guildhall_host::{Lane, Route};
 use guildhall_link::Link;
 use guildhall_protocol::{Frame, Hint, PublicKey, Request};
-use guildhall_replica::Replica;
 use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
+use guildhall_replica::{EARLIER_WIRE, Replica, comparison_in};
 use tokio::time::timeout;
 
 /// Another server, reached through whichever of its replicas works. Each call gives `None` if no
@@ -58,8 +58,17 @@ impl Peer {
         body: Bytes,
         limit: Duration,
     ) -> Option<Heard> {
-        let (frame, _) = timeout(limit, self.link.errand(route, lane, body)).await.ok()?.ok()?;
-        let checked = self.replica.versions.check_answer(self.server(), &frame);
+        let call = async |body| Some(self.link.errand(route, lane, body).await.ok()?.0);
+        let calls = async {
+            let frame = call(body.clone()).await?;
+            let checked = self.replica.versions.check_answer(self.server(), &frame);
+            let is_earlier = route == Route::Client && checked == Err(EARLIER_WIRE);
+            match is_earlier.then(|| comparison_in(EARLIER_WIRE, &body)).flatten() {
+                Some(body) => Some((call(body).await?, Ok(()))),
+                None => Some((frame, checked)),
+            }
+        };
+        let (frame, checked) = timeout(limit, calls).await.ok()??;
         self.has_mismatch.store(checked.is_err(), Ordering::Relaxed);
         checked.ok().and_then(|()| Heard::from_prefixed(&frame))
     }

@@ -109,6 +109,9 @@ async fn poll(
         let asked_for = &open.among(&chains, &held);
         let Some(tree) = authority.fetch_vouch((&hint, &link), asked_for, tick, CALL_LIMIT).await
         else {
+            if authority.mismatches.is_recent(&hint) {
+                authority.look_for_rescues(&link, asked_for).await;
+            }
             // While a real witness has no vouch here, every joiner calls it instead. Any member
             // can name one that never answers.
             let is_former = asked_for.iter().any(|chain| has_governed(chain, hint.server));

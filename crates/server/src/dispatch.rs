@@ -30,8 +30,8 @@ impl Handler for Server {
         crate::users::is_read(request)
     }
 
-    fn handle(self: Arc<Self>, request: Incoming) -> Response {
-        let checked = self.replica.versions.check_call(&request);
+    fn handle(self: Arc<Self>, mut request: Incoming) -> Response {
+        let checked = self.replica.versions.check_call(&mut request);
         let Incoming { caller, origin, probe, route, body } = request;
         let log = body.first().and_then(|&number| self.replica.shards.get(usize::from(number)));
         let log = log.filter(|_| route == Route::Log);

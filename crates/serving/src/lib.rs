@@ -28,4 +28,4 @@ pub use egress::{Egress, Rank};
 pub use notice::Notice;
 pub use serving::Serving;
 pub use signatures::BATCH_CLAIMS;
-pub use versions::{Build, Mismatches};
+pub use versions::{Build, EARLIER_WIRE, Mismatches, comparison_in};

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use bytes::Bytes;
 use guildhall_host::{Incoming, Route};
 use guildhall_machine::DATA_FORMAT;
-use guildhall_protocol::{FORMAT_VERSION, Mismatch, PublicKey, WIRE_VERSION};
+use guildhall_protocol::{FORMAT_VERSION, GroupId, Mismatch, PublicKey, Request, WIRE_VERSION};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +56,16 @@ pub struct Mismatches {
     pub server: Option<PublicKey>,
 }
 
+/// Release 0.6.0's. A standby that still runs it rescues a group with nobody's word, so the two servers must be able
+/// to [compare](Request::Compare) chains. That call and its answer have not changed.
+pub const EARLIER_WIRE: u8 = 5;
+
+/// The body of a call in `version`, if it is a comparison.
+pub fn comparison_in(version: u8, body: &[u8]) -> Option<Bytes> {
+    let comparison = Request::Compare { group: GroupId::ZERO, chain: None }.to_bytes();
+    (body.get(1) == comparison.get(1)).then(|| [&[version], &body[1..]].concat().into())
+}
+
 const PEERS: [&str; 3] = ["client", "server", "replica"];
 
 fn counter(peer: &'static str) -> metrics::Counter {
@@ -71,11 +82,19 @@ impl Versions {
         Self(Mutex::default())
     }
 
-    /// Checks the version of a call. In one for a log it follows the log's number.
+    /// Checks the version of a call. In one for a log it follows the log's number. A server's comparison in the
+    /// [earlier wire](EARLIER_WIRE) is put into this one.
     pub fn check_call(
         &self,
-        Incoming { caller, route, body, .. }: &Incoming,
+        Incoming { caller, route, body, .. }: &mut Incoming,
     ) -> Result<(), Mismatch> {
+        let (route, caller) = (*route, *caller);
+        if (route, body.first()) == (Route::Client, Some(&EARLIER_WIRE))
+            && caller.is_some()
+            && let Some(comparison) = comparison_in(WIRE_VERSION, body)
+        {
+            *body = comparison;
+        }
         let [client, server, replica] = PEERS;
         let (peer, version) = match (route, caller) {
             (Route::Log, _) => (replica, body.get(1)),

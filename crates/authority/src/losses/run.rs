@@ -180,7 +180,7 @@ impl<'a> Run<'a> {
     }
 
     /// The standby of a group of this server's, unless the log has the lease that keeps it from a rescue.
-    /// A backup may be from before that, or from before a change of witness.
+    /// A backup may be from before that, or from before a change of witness, which only the config can rule out.
     fn unbound_standby(&self, Known { chain, .. }: &Known) -> Option<PublicKey> {
         let (replica, standby) = (&self.authority.replica, chain.provisions().standby?);
         let view = replica.shard(chain.group()).view();
@@ -188,7 +188,7 @@ impl<'a> Run<'a> {
         let row = row.filter(|it| Some(it.appointment) == chain.appointment());
         let stored = row.and_then(|it| Some(it.holder.terms().witness.as_ref()?.server));
         let named = self.authority.named_witness().map(|it| it.server).filter(|it| *it != standby);
-        let is_bound = stored.is_some() && named.is_none_or(|it| Some(it) == stored);
+        let is_bound = stored.is_some() && named == stored;
         (!is_bound && chain.current().server == replica.config.key.public()).then_some(standby)
     }
 }

@@ -157,8 +157,8 @@ impl Handler for Front {
         crate::users::is_read(request)
     }
 
-    fn handle(self: Arc<Self>, request: Incoming) -> Response {
-        match self.uplink.serving.versions.check_call(&request) {
+    fn handle(self: Arc<Self>, mut request: Incoming) -> Response {
+        match self.uplink.serving.versions.check_call(&mut request) {
             Err(mismatch) => one(Reply::from(DecodeError::Wire(mismatch)).0),
             Ok(()) if request.route == Route::Client && self.is_serving() => {
                 let unanswered = self.unanswered.subscribe();

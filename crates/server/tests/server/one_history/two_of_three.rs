@@ -2,7 +2,7 @@
 
 use futures::future::join_all;
 use guildhall_client::Error;
-use guildhall_protocol::Policy;
+use guildhall_protocol::{Frame, Policy, Request};
 use guildhall_server::{Config, Reopening};
 
 use super::leases::confirms;
@@ -673,21 +673,118 @@ fn a_witness_that_restarts_in_good_order_renews_beside_a_dead_standby() {
     });
 }
 
-/// A standby that has rescued, and one that has not, refuse another version of the wire alike.
+/// As one of 0.6.0 does, the standby goes on with nobody's word. The old server still reaches its witness.
+async fn rescued_by_an_earlier_release() -> (Three, Wire) {
+    let it = Three::new().await;
+    let wire = it.scene.wire(None);
+    [&it.scene.first, &it.home].into_iter().for_each(|site| it.estrange(site));
+    part(&it.scene, &it.standby, &it.witness);
+    it.scene.owner.rescue_risking_fork(None).await.unwrap();
+    crate::reachable::versions::set_back(&it.standby, &it.scene.first);
+    (it, wire)
+}
+
+/// K1770: release 0.6.0 makes this call again and again for 12 s before its rescue serves.
+#[test]
+fn a_server_stands_down_when_a_standby_of_the_earlier_release_shows_it_a_rescue() {
+    run(async {
+        let (it, wire) = rescued_by_an_earlier_release().await;
+        let (chain, standby) = (it.scene.owner.chain().unwrap(), Some(it.standby.key()));
+        let shown = Request::Compare { group: chain.group(), chain: Some(chain.part(0, None)) };
+        let answer = it.scene.wire(standby).call((&it.scene.first, 0), &shown).await;
+        assert!(matches!(answer, Frame::Branches { .. }), "{answer:?}");
+        it.assert_first_confirms_nothing(&wire).await;
+    });
+}
+
+/// K1770
+#[test]
+fn it_asks_such_a_standby_itself_once_a_cut_has_ended() {
+    run(async {
+        let (it, wire) = rescued_by_an_earlier_release().await;
+        sleep(seconds(60)).await;
+        it.scene.world.heal();
+        it.scene.first.each(|node| it.scene.world.cut("owner:0", node.address()));
+        [&it.home, &it.witness].into_iter().for_each(|site| it.estrange(site));
+        sleep(seconds(60)).await;
+        it.assert_first_confirms_nothing(&wire).await;
+    });
+}
+
+/// A stated limit: behind the cut, a standby that has rescued and a dead one are alike.
 #[test]
 #[should_panic(expected = "K1770: both servers give receipts")]
-fn a_server_stops_once_a_standby_that_speaks_another_version_has_rescued() {
-    use crate::reachable::versions::{Later, upgrade};
+fn a_server_stops_once_a_standby_of_the_earlier_release_has_rescued_behind_a_cut() {
     run(async {
-        let it = Three::new().await;
-        let wire = it.scene.wire(None);
-        // As 0.6.0 does, it tells no server of this release, and goes on with nobody's word.
-        [&it.scene.first, &it.home].into_iter().for_each(|site| it.estrange(site));
-        part(&it.scene, &it.standby, &it.witness);
-        it.scene.owner.rescue_risking_fork(None).await.unwrap();
-        upgrade(&it.standby, Later::Incompatible);
+        let (it, wire) = rescued_by_an_earlier_release().await;
         sleep(seconds(30)).await;
         assert!(!confirms(&it.scene, &wire, 0).await, "K1770: both servers give receipts");
+    });
+}
+
+/// A stated limit. The witness names no witness of its own, and forgets its word, or else a dismissal.
+async fn forks_when_the_witness_goes_back(forgets_word: bool) -> bool {
+    let it = Three::new().await;
+    let (wire, device) = (it.scene.wire(None), it.scene.device(&key_of("owner"), <_>::default()));
+    device.group.snapshot().await.unwrap();
+    [&it.scene.first, &it.home].into_iter().for_each(|site| it.estrange(site));
+    it.standby.each(|node| it.scene.world.cut(device.node.address(), node.address()));
+    if forgets_word {
+        it.witness.stop_all().await;
+        let disks = it.witness.back_up();
+        it.witness.start_all().await;
+        it.scene.owner.rescue(None).await.unwrap();
+        part(&it.scene, &it.standby, &it.witness);
+        it.witness.restore(&disks).await;
+    } else {
+        let disks = it.witness.back_up();
+        device.group.set_standby(None).await.unwrap();
+        sleep(seconds(10)).await;
+        part(&it.scene, &it.scene.first, &it.witness);
+        it.witness.restore(&disks).await;
+        if it.scene.owner.rescue(None).await.is_err() {
+            return false;
+        }
+    }
+    sleep(seconds(15)).await;
+    confirms(&it.scene, &wire, 0).await
+}
+
+#[test]
+#[should_panic(expected = "K1593: a word was forgotten")]
+fn a_witness_with_nobody_to_ask_that_goes_back_to_a_clean_stop_renews_nothing() {
+    assert!(!run(forks_when_the_witness_goes_back(true)), "K1593: a word was forgotten");
+}
+
+#[test]
+#[should_panic(expected = "K1593: a dismissal was forgotten")]
+fn nor_does_one_that_goes_back_to_before_a_dismissal_give_its_word() {
+    assert!(!run(forks_when_the_witness_goes_back(false)), "K1593: a dismissal was forgotten");
+}
+
+/// K2142. The first home keeps its row, since it was away when it was passed over.
+#[test]
+fn a_backup_from_before_a_change_of_home_is_not_reopened_while_the_standby_is_cut_off() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (standby, old) = (scene.site("standby").await, add_witness(&scene, "old").await);
+        let (site, keeper) = (&scene.first, Keeper::new(&scene.world, "keeper", &scene.first));
+        scene.owner.set_standby(Some(&standby.hint())).await.unwrap();
+        sleep(seconds(5)).await;
+        keeper.back_up().await.unwrap();
+        let new = add_witness(&scene, "new").await;
+        old.stop_all().await;
+        sleep(seconds(120)).await;
+        assert_eq!(scene.owner.standby().await.unwrap().unwrap().witness, Some(new.key()));
+        for other in [&standby, &new] {
+            [site, &old].into_iter().for_each(|site| part(&scene, site, other));
+        }
+        old.start_all().await;
+        keeper.restore(site, &[0]).await;
+        let refused = scene.owner.reopen(Some(&site.hint())).await;
+        assert_eq!(refused.err(), Some(Error::Stopped { server: site.key() }));
+        scene.world.heal();
+        scene.owner.reopen(Some(&site.hint())).await.unwrap();
     });
 }
 

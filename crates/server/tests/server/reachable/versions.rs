@@ -24,6 +24,34 @@ pub enum Later {
     Adding(Arc<Server>, u8),
 }
 
+/// Has `old` speak the wire of release 0.6.0, to `new` too.
+pub fn set_back(old: &Site, new: &Site) {
+    const WIRE_OF_0_6: u8 = 5;
+    /// With a key, it is the one that is called by that server.
+    struct Across(Arc<Server>, Option<PublicKey>);
+    impl Handler for Across {
+        fn handle(self: Arc<Self>, mut request: Incoming) -> Response {
+            let version = match (self.1, request.body[0]) {
+                (_, first) if request.route.is_internal() => first,
+                (Some(old), _) if request.caller == Some(old.0) => WIRE_OF_0_6,
+                (Some(_), version) => version,
+                (None, WIRE_OF_0_6) => WIRE_VERSION,
+                (None, caller) => {
+                    let text = Mismatch { caller, called: WIRE_OF_0_6 }.to_string();
+                    let refusal = Frame::Problem(Problem::BadRequest(text));
+                    return stream::iter([refusal.to_bytes()]).boxed();
+                }
+            };
+            request.body = [&[version], &request.body[1..]].concat().into();
+            self.0.clone().handle(request)
+        }
+    }
+    for (site, caller) in [(old, None), (new, Some(old.key()))] {
+        site.replicas()
+            .for_each(|it| site.node(it).serve(Arc::new(Across(site.server(it), caller))));
+    }
+}
+
 impl Handler for Later {
     fn handle(self: Arc<Self>, mut request: Incoming) -> Response {
         match &*self {
