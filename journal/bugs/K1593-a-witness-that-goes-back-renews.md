@@ -43,4 +43,9 @@ Take a witness W that names no witness of its own. A standby is alike.
 | Its word, by going back to a clean stop | It was only restarted, and the standby is dead. | It gets the same bytes in both. Then a restart of W would stop each group whose standby is dead. |
 | A dismissal, or a change of witness | Its power was cut, and the group's server is dead. | Again the same bytes. Then no rescue would work without the risk after a power cut that takes both. |
 
-Only a fourth server can tell the two apart, and naming one closes both rows. The expected failures are `a_witness_with_nobody_to_ask_that_goes_back_to_a_clean_stop_renews_nothing` and `nor_does_one_that_goes_back_to_before_a_dismissal_give_its_word`.
+Naming a witness closes both rows.
+
+**A second reader, a model, refuted this as a limit. It stays open.** The first row is a choice, which goes the other way after a crash. For the second, the group's server could go on needing its lease until both others have stored the change.
+That was not built, since a standby is mostly dismissed because it is dead. The group would then depend on its witness for good, and would need two rows to name the next standby.
+
+The expected failures are `a_witness_with_nobody_to_ask_that_goes_back_to_a_clean_stop_renews_nothing`, `nor_does_one_that_goes_back_to_before_a_dismissal_give_its_word` and `a_standby_that_goes_back_to_before_a_change_of_witness…`.

@@ -29,3 +29,5 @@ The standby's code is released, and rescues on its owner's order whatever this s
 The server gets the same bytes in both, and either stops in both or signs in both. To stop lets a dead standby stop a group, which it did not under 0.6.0. That release has the same fork, with a home on each side of the cut. It ends with the cut, or cannot begin after the standby's upgrade.
 
 **Expected failure.** `two_of_three::a_server_stops_once_a_standby_of_the_earlier_release_has_rescued_behind_a_cut`. Its standby is this release's, with the risk taken and its version set back.
+
+A second reader, a model, upheld this. It is a stated limit.

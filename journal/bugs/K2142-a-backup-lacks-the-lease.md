@@ -13,13 +13,13 @@ A server is restored from before its standby was named, and is cut off from that
 
 **Test.** `two_of_three::a_backup_from_before_the_standbys_lease_is_not_reopened_while_that_is_cut_off`.
 
-## With no named witness
+## A change of witness since the backup
 
-**Fixed.** The row was believed if the config named none. But such a server passes over a home that is silent, and that one keeps its row. A restored server then had its dismissal stored there, where the standby no longer looks.
-Now only the config can vouch for the row. **The cost:** after a restore with no named witness, a group whose standby is silent needs `--risk-fork`.
+**Fixed: the standby must now always answer.** A server that names no witness passes over a home that is silent, and that one keeps its row. A restored server then had its dismissal stored there, where the standby no longer looks.
+I first believed the row only if the config named the same witness. But a config can go back too, and a second reader, a model, would not have that as a limit.
+
+**Cost.** A restored group whose standby is silent needs `--risk-fork`. If its log has the lease, it then still signs only once the witness has stored the dismissal.
 
 A cut between the standby's answer and its filing had been listed as open. By reading it is harmless, since such a loss is shown to the standby alone.
 
 **Test.** `a_backup_from_before_a_change_of_home_is_not_reopened_while_the_standby_is_cut_off`.
-
-**What stays is the third limit of [two of three](../decisions/two-of-three.md).** If the config goes back too, and names a witness that was down when it was replaced, then nobody whom the server can ask has heard of the change.

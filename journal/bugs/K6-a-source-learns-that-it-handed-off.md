@@ -100,4 +100,7 @@ To stop a server before its snapshot is what a careful operator does. So a serve
 | A snapshot of memory uses positions again | The machines were paused. Whatever the process does next, it did after the snapshot too, and only a question to another server before each commit could tell. This is the first limit. |
 | A write that was under way at the snapshot lands before the jump | It had a receipt, and the power was cut. [K1800](K1800-a-replica-that-ran-on-was-behind.md) has that argument. |
 
-The expected failure of the first is `jumps::a_server_with_nobody_to_ask_notices_that_all_its_disks_have_gone_back`. The simulated machines cannot copy a process's memory, so the second has none.
+The expected failure of the first is `jumps::a_server_with_nobody_to_ask_notices_that_all_its_disks_have_gone_back`.
+
+**A second reader, a model, upheld the first and the third. The second stays open** where the machines can see that they were suspended, as when their clocks leap: a jump is harmless after a pause too.
+Its expected failure is `a_server_with_nobody_to_ask_jumps_after_all_its_machines_were_suspended`. The jump would have to come before any commit that was waiting, which only the gate can ensure today.

@@ -132,7 +132,7 @@ impl<'a> Run<'a> {
                 },
                 Step::Show => {
                     let chain = stored.as_ref().unwrap_or(&known.chain);
-                    self.others.show(&copy, chain, self.unbound_standby(&known)).await
+                    self.others.show(&copy, chain, self.own_standby(&known)).await
                 }
                 Step::Begin => {
                     let chain = stored.filter(|_| !facts.is_filed).unwrap_or(known.chain);
@@ -175,21 +175,15 @@ impl<'a> Run<'a> {
         let replica = &self.authority.replica;
         let copy = replica.shard(group).view().stopped(group).cloned();
         let Some((copy, known)) = copy.zip(replica.known(group)) else { return false };
-        let needed = self.unbound_standby(&known);
+        let needed = self.own_standby(&known);
         self.others.ask(&copy, &known, needed).await
     }
 
-    /// The standby of a group of this server's, unless the log has the lease that keeps it from a rescue.
-    /// A backup may be from before that, or from before a change of witness, which only the config can rule out.
-    fn unbound_standby(&self, Known { chain, .. }: &Known) -> Option<PublicKey> {
-        let (replica, standby) = (&self.authority.replica, chain.provisions().standby?);
-        let view = replica.shard(chain.group()).view();
-        let row = view.leases.holders.get(&chain.group());
-        let row = row.filter(|it| Some(it.appointment) == chain.appointment());
-        let stored = row.and_then(|it| Some(it.holder.terms().witness.as_ref()?.server));
-        let named = self.authority.named_witness().map(|it| it.server).filter(|it| *it != standby);
-        let is_bound = stored.is_some() && named == stored;
-        (!is_bound && chain.current().server == replica.config.key.public()).then_some(standby)
+    /// The standby of a group of this server's, which must itself store its dismissal. The disks may be from
+    /// before its lease, or from before a change of witness.
+    fn own_standby(&self, Known { chain, .. }: &Known) -> Option<PublicKey> {
+        let own = self.authority.replica.config.key.public();
+        chain.provisions().standby.filter(|_| chain.current().server == own)
     }
 }
 

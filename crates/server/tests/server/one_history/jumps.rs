@@ -70,6 +70,20 @@ fn a_server_with_nobody_to_ask_notices_that_all_its_disks_have_gone_back() {
     });
 }
 
+/// All that machines see of a return to a snapshot of their memory is that their clocks leap.
+#[test]
+#[should_panic(expected = "K6: it goes on with the next position")]
+fn a_server_with_nobody_to_ask_jumps_after_all_its_machines_were_suspended() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let last = scene.say("before").await;
+        scene.first.each(|node| node.pause());
+        sleep(seconds(120)).await;
+        scene.first.each(|node| node.resume());
+        assert!(scene.say("after").await > last + 1, "K6: it goes on with the next position");
+    });
+}
+
 #[test]
 fn a_standby_that_has_restarted_shows_a_rollback_that_is_shorter_than_a_tick() {
     run(async {

@@ -722,7 +722,7 @@ fn a_server_stops_once_a_standby_of_the_earlier_release_has_rescued_behind_a_cut
     });
 }
 
-/// A stated limit. The witness names no witness of its own, and forgets its word, or else a dismissal.
+/// The witness names no witness of its own, and forgets its word, or else a dismissal.
 async fn forks_when_the_witness_goes_back(forgets_word: bool) -> bool {
     let it = Three::new().await;
     let (wire, device) = (it.scene.wire(None), it.scene.device(&key_of("owner"), <_>::default()));
@@ -760,6 +760,28 @@ fn a_witness_with_nobody_to_ask_that_goes_back_to_a_clean_stop_renews_nothing() 
 #[should_panic(expected = "K1593: a dismissal was forgotten")]
 fn nor_does_one_that_goes_back_to_before_a_dismissal_give_its_word() {
     assert!(!run(forks_when_the_witness_goes_back(false)), "K1593: a dismissal was forgotten");
+}
+
+/// The old witness keeps its row, since it was away when it was replaced.
+#[test]
+#[should_panic(expected = "K1593: a change of witness was forgotten")]
+fn a_standby_that_goes_back_to_before_a_change_of_witness_does_not_rescue_by_the_old_one() {
+    run(async {
+        let it = Three::new().await;
+        let (wire, new) = (it.scene.wire(None), it.scene.home("new").await);
+        let disks = it.standby.back_up();
+        it.witness.stop_all().await;
+        name_witness(&it.scene.first, &new);
+        sleep(seconds(30)).await;
+        it.assert_witness_is(&new).await;
+        [&it.scene.first, &it.home, &new].into_iter().for_each(|site| it.estrange(site));
+        it.standby.restore(&disks).await;
+        it.witness.start_all().await;
+        sleep(seconds(10)).await;
+        let has_forked =
+            it.scene.owner.rescue(None).await.is_ok() && confirms(&it.scene, &wire, 0).await;
+        assert!(!has_forked, "K1593: a change of witness was forgotten");
+    });
 }
 
 /// K2142. The first home keeps its row, since it was away when it was passed over.

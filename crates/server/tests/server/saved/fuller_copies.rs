@@ -321,7 +321,7 @@ fn a_handoff_to_a_standby_that_has_not_heard_of_a_loss_leaves_it_its_newer_copy(
         sleep(seconds(5)).await;
         [&scene.first, home].iter().for_each(|site| part(scene, site, standby));
         keeper.restore(&scene.first, &[0]).await;
-        scene.owner.reopen(Some(&scene.first.hint())).await.unwrap();
+        scene.owner.reopen_risking_fork(Some(&scene.first.hint())).await.unwrap();
         let chain = scene.owner.chain().unwrap();
         scene.mandate(&chain, standby, 1).await;
         let (records, source) = (chain.records().to_vec(), scene.first.hint());

@@ -130,8 +130,10 @@ fn a_fetch_that_is_cut_short_goes_on_or_leaves_a_state_that_the_group_has_had() 
             site.start_all().await;
             if is_standby_lost {
                 standby.crash_all();
+                scene.owner.reopen_risking_fork(Some(&site.hint())).await.unwrap();
+            } else {
+                scene.owner.reopen(None).await.unwrap();
             }
-            scene.owner.reopen(is_standby_lost.then(|| site.hint()).as_ref()).await.unwrap();
 
             let mut counts = Vec::new();
             for circle in circles {
