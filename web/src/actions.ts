@@ -1,4 +1,4 @@
-// What a member can do besides writing: invite, make a channel or a circle, leave, and change their name.
+// What a member can do besides writing: invite, make a channel or a circle, lock the group down, leave, and change their name.
 
 import {
   archiveChannel,
@@ -39,6 +39,8 @@ export class Actions {
     const moderates = isOpen && wide.role !== "Member";
     offer("new-channel", moderates && (() => this.createChannel(wide)));
     byId("timelines").classList.toggle("moderated", Boolean(wide && wide.role !== "Member"));
+    offer("lockdown", moderates && (() => this.lockDown(!wide.settings.rules.locked)));
+    byId("lockdown").textContent = wide?.settings.rules.locked ? "Lift the lockdown" : "Lock this group down";
     const row = shown?.channel;
     offer("change-channel", moderates && row && (() => this.changeChannel(shown.id, row)));
     if (shown && isChannel(shown.id)) {
@@ -76,6 +78,15 @@ export class Actions {
       if (name.value.trim() !== row.name) await renameChannel(this.group, id, name.value.trim());
       if (isArchived.checked !== row.is_archived) await archiveChannel(this.group, id, isArchived.checked);
     });
+  }
+
+  private lockDown(value: boolean): void {
+    const [title, words, action] = value
+      ? ["Lock down?", "Nobody joins, and only the group's moderators post, in any stream.", "Lock down"]
+      : ["Lift the lockdown?", "Members can post again, and invites work.", "Lift"];
+    ask(title, [words], action, () =>
+      this.group.set(this.group.id, { kind: "Rule", value: { kind: "Locked", value } }),
+    );
   }
 
   private createCircle(): void {

@@ -8,7 +8,7 @@ import { Hall } from "./hall.js";
 import { Account, type Home, reloadOnOtherKey } from "./keyring.js";
 import { Keys } from "./keys.js";
 import { LostCommits, listed } from "./lost.js";
-import { showMe } from "./me.js";
+import { publicKeyField, showMe } from "./me.js";
 import { describeLoss, lastCopied } from "./notices.js";
 import { Preview } from "./preview.js";
 import { clearProblem, needsToken, showProblem } from "./problems.js";
@@ -129,6 +129,7 @@ function welcome(account: Account, keys: Keys, fragment: string): void {
   const name = nameField(byId<HTMLInputElement>("name"));
   const join = byId<HTMLButtonElement>("join-button");
   byId("welcome").hidden = false;
+  byId("public-key").append(publicKeyField());
   name.value = loadName();
   const groups = loadGroups().filter(({ end }) => !end);
   void new Unread(account.client(), account.home.web, byId("groups")).start();

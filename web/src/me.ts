@@ -7,6 +7,13 @@ import { type Home, loadKey } from "./keyring.js";
 import type { Keys } from "./keys.js";
 import { loadName, saveName } from "./storage.js";
 
+/** What someone needs to make a pass for this browser. */
+export function publicKeyField(): HTMLElement {
+  const field = Object.assign(element("textarea", ""), { value: loadKey().public, readOnly: true, rows: 3 });
+  field.addEventListener("focus", () => field.select());
+  return labelled("Your public key, which is no secret", field);
+}
+
 /** In a `group`, it shows the name that the group has, which the user can change. */
 export function showMe(home: Home, keys: Keys, group?: Group): void {
   const [key, name] = [loadKey().public, loadName() || "You"];
@@ -18,7 +25,11 @@ export function showMe(home: Home, keys: Keys, group?: Group): void {
   byId("me").onclick = () => {
     if (!group) return keys.open();
     const field = nameField(Object.assign(element("input", ""), { value: shown.textContent }));
-    const parts = [labelled("Your name in this group", field), button("link", () => keys.open(), "Your key")];
+    const parts = [
+      labelled("Your name in this group", field),
+      publicKeyField(),
+      button("link", () => keys.open(), "Your key"),
+    ];
     ask("Your account", parts, "Save", async () => {
       if (field.value.trim() !== shown.textContent) await group.setName(field.value.trim());
       saveName(field.value.trim());

@@ -51,6 +51,18 @@ test("a pass admits its own browser once, and no other", async (context) => {
   await sees(page, "#problem", "This pass is used");
 });
 
+test("a newcomer is shown their key, and first joins by a pass for it", async (context) => {
+  const [link, page] = [await cluster.found("Gated"), await newcomer(context)];
+  await page.goto(new URL(cluster.web).origin);
+  await page.getByText("Asked for your public key?").click();
+  const user = await page.locator("#welcome").getByLabel("Your public key").inputValue();
+  await join(page, (await cluster.owner("invite", "pass", user, link)).link);
+  await sees(page, "#title", "Gated");
+  assert.equal((await cluster.lines("owner", "roster", "Gated")).at(-1).user, user);
+  await press(page, "Your account");
+  assert.equal(await page.locator("#dialog").getByLabel("Your public key").inputValue(), user);
+});
+
 test("an owner makes a lasting link with a preview, and times out whoever comes by it", async (context) => {
   const page = await member(context, "Court");
   await cluster.owner("owner", "Court", "Wren");

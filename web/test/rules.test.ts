@@ -1,7 +1,8 @@
 // What the page says of a stream's rules.
 
+import assert from "node:assert/strict";
 import { test } from "node:test";
-import { cluster, member, say, sees } from "./stage.js";
+import { cluster, member, press, say, sees } from "./stage.js";
 
 test("a post that a rule refuses says why, and can be sent again once the rule is lifted", async (context) => {
   const page = await member(context, "Quiet");
@@ -31,4 +32,18 @@ test("a topic that was purged is not quoted as empty", async (context) => {
   await cluster.owner("purge", "Unsaid", `${position}`);
   await page.reload();
   await sees(page, ".timeline li", "changed the topic");
+});
+
+test("a moderator locks the group down, and lifts that", async (context) => {
+  const page = await member(context, "Raided");
+  assert.equal(await page.getByRole("button", { name: "Lock this group down" }).count(), 0);
+  await cluster.owner("role", "Raided", "Wren", "moderator");
+  await press(page, "Lock this group down");
+  await press(page, "Lock down");
+  await sees(page, "#lockdown", "Lift the lockdown");
+  assert.match(JSON.stringify(await cluster.owner("settings", "Raided")), /"locked":true/);
+  await press(page, "Lift the lockdown");
+  await press(page, "Lift");
+  await sees(page, "#lockdown", "Lock this group down");
+  assert.match(JSON.stringify(await cluster.owner("settings", "Raided")), /"locked":false/);
 });
