@@ -38,6 +38,12 @@ pub struct Status {
     /// Every member, as far as this replica knows.
     #[serde(default)]
     pub members: Vec<MemberStatus>,
+    /// The newest set of commands that this replica's release can apply.
+    #[serde(default)]
+    pub own_command_set: u32,
+    /// The set that is [switched on](crate::Log::switch_on). A release that lacks it cannot start here.
+    #[serde(default)]
+    pub command_set: u32,
     /// How many terms with a leader this process has seen, the first included.
     pub elections: u64,
     /// How far each replica's clock is ahead of this one's, if it was heard just now.
@@ -213,7 +219,7 @@ fn waiting(peers: &[usize]) -> String {
 
 pub fn status(replica: &Replica) -> Status {
     let wall = replica.host.clock.wall();
-    let Membership { members, voters, .. } = replica.known_membership();
+    let Membership { members, voters, switched_on, .. } = replica.known_membership();
     let offset = |peer| match peer == replica.config.replica {
         true => Some(0),
         false => replica.time.lock().clocks.offset_ms(peer, wall),
@@ -292,6 +298,9 @@ pub fn status(replica: &Replica) -> Status {
             .map(follower)
             .collect(),
         members,
+        own_command_set: replica.config.command_set,
+        // The first needs no switch.
+        command_set: switched_on.max(1),
         elections: state.elections,
         clock_offsets_ms,
         time,

@@ -152,6 +152,10 @@ fn describe(status: &Status) -> Vec<String> {
         },
     )];
     lines.push(format!("  build {}", status.build));
+    lines.extend(status.logs.iter().max_by_key(|log| log.command_set).map(|log| {
+        let (on, own) = (log.command_set, log.own_command_set);
+        format!("  commands: set {on} is switched on, and this build has set {own}")
+    }));
     lines.extend(status.not_reloaded.iter().flat_map(|cause| describe_not_reloaded(cause)));
     let DiskStatus { is_full, room_bytes, reserve_bytes, refusals } = status.disk;
     lines.push(format!(

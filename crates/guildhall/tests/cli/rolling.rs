@@ -121,9 +121,16 @@ fn nothing_fails_while_a_release_rolls_in_and_out_and_its_first_new_command_ends
             }
             restart(&mut home, replica, Release::This);
         }
+        let status = format!("status --config {}", home.config_file().display());
+        let shows = |set: u32| {
+            let line = format!("set {set} is switched on, and this build has set");
+            eventually(&line, || upgraded.run(&status, b"").1.matches(&line).count() == 3);
+        };
+        shows(1);
         // The group's authority still runs the earlier release.
         upgraded.ok(&wake);
         service.next("phone");
+        shows(2);
 
         home.stop(0, Signal::TERM).unwrap();
         let config = std::fs::read_to_string(home.config_file()).unwrap();
