@@ -351,9 +351,7 @@ pub async fn erased(
     if local.shard().view().keeps_dormant(local.id, &circles, &local.shard().time()) {
         return Ok(PeerFrame::No);
     }
-    let command = Command::Target { tenure: local.id, attempt, step: TargetStep::Erased(circles) };
-    let is_taken = matches!(local.shard().propose(&command).await?, Outcome::Done);
-    Ok(if is_taken { PeerFrame::Yes } else { PeerFrame::No })
+    take_step(local, attempt, TargetStep::Erased(circles)).await
 }
 
 /// Whether the source may erase `circles`, since this standby will then do so too.
@@ -369,6 +367,17 @@ pub async fn spent(
         return Ok(PeerFrame::No);
     }
     Ok(view.roll_without(local.id, &circles, key).map_or(PeerFrame::No, PeerFrame::Roll))
+}
+
+/// Commits `step`, and tells the source whether the attempt has taken it.
+pub(super) async fn take_step(
+    local: &LocalTenure,
+    attempt: u64,
+    step: TargetStep,
+) -> Answer<PeerFrame> {
+    let command = Command::Target { tenure: local.id, attempt, step };
+    let is_taken = matches!(local.shard().propose(&command).await?, Outcome::Done);
+    Ok(if is_taken { PeerFrame::Yes } else { PeerFrame::No })
 }
 
 async fn admit_circles(
@@ -400,13 +409,7 @@ pub async fn misdated(
         .roll
         .take_if(|roll| local.glance().is_none_or(|it| !roll.is_of(&it.group.tenure.chain)));
     let _booking = local.replica().space.book(Floor::Copies, bytes).await?;
-    let command = Command::Target {
-        tenure: local.id,
-        attempt,
-        step: TargetStep::Inherit { misdated, ancestry },
-    };
-    let is_taken = matches!(local.shard().propose(&command).await?, Outcome::Done);
-    Ok(if is_taken { PeerFrame::Yes } else { PeerFrame::No })
+    take_step(local, attempt, TargetStep::Inherit { misdated, ancestry }).await
 }
 
 /// Takes the points at which the source could cut the group's busy seconds.
@@ -422,9 +425,7 @@ pub async fn take_waypoints(
     let bytes = guildhall_protocol::encode(&rows).len();
     let _ticket = admit_piece(local, caller, attempt, bytes).await?;
     let _booking = local.replica().space.book(Floor::Copies, bytes).await?;
-    let command = Command::Target { tenure: local.id, attempt, step: TargetStep::Waypoints(rows) };
-    let is_taken = matches!(local.shard().propose(&command).await?, Outcome::Done);
-    Ok(if is_taken { PeerFrame::Yes } else { PeerFrame::No })
+    take_step(local, attempt, TargetStep::Waypoints(rows)).await
 }
 
 /// Ends the request unless `caller` is sending this attempt's copy: with `Yes` if that is over.

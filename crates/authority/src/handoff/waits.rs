@@ -1,13 +1,13 @@
 //! Carries slow mode's waits to a handoff's target, or a standby.
 
-use guildhall_machine::{Command, Outcome, TargetStep, Wait, footprint};
+use guildhall_machine::{TargetStep, Wait, footprint};
 use guildhall_protocol::PublicKey;
 use guildhall_replica::peer::{PeerFrame, PeerRequest};
 use guildhall_replica::{Answer, Floor, bad_request};
 
 use super::courier::{Courier, Failure, Pace};
 use super::import::book_memory;
-use super::target::admit_piece;
+use super::target::{admit_piece, take_step};
 use crate::LocalTenure;
 
 /// In one request, of about 300 KiB.
@@ -43,7 +43,5 @@ pub async fn take_waits(
     let _ticket = admit_piece(local, caller, attempt, bytes).await?;
     let _booking = local.replica().space.book(Floor::Copies, bytes).await?;
     let _memory = book_memory(local, footprint::of_refusals(waits.len())).await?;
-    let command = Command::Target { tenure: local.id, attempt, step: TargetStep::Waits(waits) };
-    let is_taken = matches!(local.shard().propose(&command).await?, Outcome::Done);
-    Ok(if is_taken { PeerFrame::Yes } else { PeerFrame::No })
+    take_step(local, attempt, TargetStep::Waits(waits)).await
 }
