@@ -175,6 +175,20 @@ class Library(unittest.IsolatedAsyncioTestCase):
         await post(hall, "live", stream=news)
         self.assertEqual(await texts_of(session, 1), ["live"])
 
+    async def test_texts_of_all_channels_miss_nothing_in_a_new_one(self) -> None:
+        hall, link = await self.found()
+        session = await Client(Keys.generate(), "Bot").join(link, memory(), CHAT)
+        await session.stop()
+        texts = await session.group().texts(in_all_channels=True)
+        sent = [str(number) for number in range(70)]
+        await post(hall, *sent, stream=await hall.create_channel("news", History.FULL))
+        seen = []
+        async for it in each(texts):
+            seen.append(it.text)
+            if it.text == sent[-1]:
+                break
+        self.assertEqual(seen, sent)
+
     async def test_cancelled_calls_lose_no_event(self) -> None:
         hall, link = await self.found()
         session = await Client(Keys.generate(), "Ada").join(link, memory(), CHAT)

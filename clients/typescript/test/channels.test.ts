@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import {
   archiveChannel,
   Client,
@@ -12,6 +13,7 @@ import {
   listChannels,
   purgeAuthors,
   renameChannel,
+  retractAll,
   SecretKey,
   type Session,
   textOf,
@@ -123,4 +125,64 @@ test("each channel has its own mode, and a change of the list is told", { timeou
   await until(session, ({ kind }) => kind === "Channels");
   assert.equal((await listChannels(group)).get(news)?.name, "olds");
   session.close();
+});
+
+const NEWEST = { kind: "Before", end: 2n ** 53n, count: 1 } as const;
+const post = (group: Group, stream: Hash, text: string, count: number) =>
+  Promise.all(Array.from({ length: count }, () => group.sendText(stream, text)));
+
+test("texts begin at the join in a channel that is followed late", { timeout: 240_000 }, async () => {
+  const { link, moe } = await moderated("Late");
+  const [news, help] = [await createChannel(moe, "news", "Full"), await createChannel(moe, "help", "SinceJoin")];
+  for (const channel of [news, help]) await post(moe, channel, "before the bot", 60);
+  // Time counts in seconds, so the join must be in a later one.
+  const timeOf = async (stream: Hash) => (await moe.read(stream, NEWEST)).page[0]?.header.time ?? assert.fail();
+  for (const time = await timeOf(news); (await timeOf(moe.id)) <= time; await setTimeout(200))
+    await moe.sendText(moe.id, "wait");
+  const { group } = await join(link, "bot");
+  for (const channel of [news, help]) await post(moe, channel, "!command", 70);
+  for (const [channel, mode] of [
+    [news, "Full"],
+    [help, "Messages"],
+  ] as const) {
+    await moe.sendText(channel, "end");
+    if (mode === "Full") group.followChannel(channel);
+    const [session, seen] = [await group.resume({ mode }), [] as string[]];
+    group.followChannel(channel);
+    for await (const { stream, text } of session.texts())
+      if (stream === channel && seen.push(text) && text === "end") break;
+    assert.deepEqual(seen, [...Array(70).fill("!command"), "end"]);
+  }
+});
+
+test("texts of all channels include one that is made meanwhile, or while the bot is away", {
+  timeout: 240_000,
+}, async () => {
+  const { link, moe } = await moderated("Every");
+  const { group } = await join(link, "bot");
+  const commanded = async () => {
+    const channel = await createChannel(moe, "new", "Full");
+    await post(moe, channel, "!command", 70);
+    await moe.sendText(channel, "end");
+  };
+  for (let run = 0; run < 2; run++) {
+    await commanded();
+    const seen: string[] = [];
+    for await (const { text } of (await group.resume()).texts({ inAllChannels: true })) {
+      if (seen.push(text) === 142) break;
+      if (text === "end") await commanded();
+    }
+    const each = [...Array(70).fill("!command"), "end"];
+    assert.deepEqual(seen, [...each, ...each]);
+    // The last text does not count as handled, since no next one was asked for.
+    for await (const event of await group.resume()) if (event.kind === "CaughtUp") break;
+  }
+});
+
+test("retracting all in the group covers its channels", { timeout: 120_000 }, async () => {
+  const { link, moe } = await moderated("Regret");
+  const [news, { group }] = [await createChannel(moe, "news", "Full"), await join(link, "bob")];
+  await Promise.all([group.sendText(group.id, "mine"), group.sendText(news, "mine"), moe.sendText(news, "hers")]);
+  assert.equal(await retractAll(group, group.id), 3, "two messages and a name");
+  assert.deepEqual(await texts(moe, news), ["hers"]);
 });

@@ -113,9 +113,14 @@ impl Group {
         self.call(|group| async move { group.resume(&view.into()).await.map(Session::new) }).await
     }
 
-    /// The same, for only the text messages.
-    pub async fn texts(&self) -> Result<Arc<Texts>> {
-        self.call(|group| async move { group.resume(&<_>::default()).await.map(Texts::new) }).await
+    /// The same, for only the text messages. A channel that is newly followed begins at the user's join.
+    /// `in_all_channels` follows every channel, also those that are made later.
+    #[uniffi::method(default(in_all_channels = false))]
+    pub async fn texts(&self, in_all_channels: bool) -> Result<Arc<Texts>> {
+        self.call(|group| async move {
+            group.resume(&<_>::default()).await.map(|it| Texts::new(it, in_all_channels))
+        })
+        .await
     }
 
     /// The user's streams at one cut, the group-wide one first.
@@ -224,7 +229,7 @@ impl Group {
         Ok(made.await?.to_string())
     }
 
-    /// Has later sessions and `texts` include a channel. Any can be paged and written without this.
+    /// Has later sessions include a channel, and `texts` from its next event on. Any can be paged and written without this.
     pub fn follow(&self, channel: &str) -> Result<()> {
         Ok(self.0.follow(stream_id(channel)?)?)
     }
@@ -292,4 +297,10 @@ impl Group {
     pub async fn persist(&self) -> Result<()> {
         self.call(|group| async move { tokio::task::block_in_place(|| group.persist()) }).await
     }
+}
+
+/// Whether `stream` is the id of a channel.
+#[uniffi::export]
+pub fn is_channel(stream: &str) -> Result<bool> {
+    Ok(stream_id(stream)?.is_channel())
 }

@@ -233,8 +233,9 @@ impl From<client::Text> for TextMessage {
 pub struct Texts(Feed<client::Texts, TextMessage>);
 
 impl Texts {
-    pub fn new(session: client::Session) -> Arc<Self> {
-        Arc::new(Self(Feed::new(session.texts())))
+    pub fn new(session: client::Session, in_all_channels: bool) -> Arc<Self> {
+        let texts = session.texts();
+        Arc::new(Self(Feed::new(if in_all_channels { texts.in_all_channels() } else { texts })))
     }
 }
 

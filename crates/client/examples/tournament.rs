@@ -16,7 +16,7 @@ async fn main() -> anyhow::Result<()> {
     let founding = client.found(&server, "League", Policy::Full);
     let group = client.open(FileStore::new("league.state"), founding).await?;
     let (lobby, outbox) = (group.id().stream(), group.outbox());
-    let mut texts = group.resume(&View::default()).await?.texts();
+    let mut texts = group.resume(&View::default()).await?.texts().in_all_channels();
 
     println!("{}", group.invite(&[lobby], Duration::from_hours(7 * 24), None).await?);
     while let Some(Text { id, stream, author, text, .. }) = texts.next().await? {
@@ -26,7 +26,7 @@ async fn main() -> anyhow::Result<()> {
             for user in [author, rival] {
                 outbox.add(&format!("{id} {user}"), circle, Content::Offer { user }).await?;
             }
-        } else if text == "!won" && stream != lobby {
+        } else if text == "!won" && stream != lobby && !stream.is_channel() {
             let Some(winner) = group.member(lobby, author).await? else { continue };
             let first = group.read(stream, Window::From { start: 0, count: 1 }).await?.page;
             let Some(creation) = first.first().map(|it| it.header().author) else { continue };

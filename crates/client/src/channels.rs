@@ -70,7 +70,7 @@ impl Group {
         self.follow(channel).map(|()| _ = self.reader().channels.insert(channel, Some(mode)))
     }
 
-    /// Undoes [`Self::follow`].
+    /// Undoes [`Self::follow`], and forgets how far the channel was read.
     pub fn unfollow(&self, channel: StreamId) {
         let reader = &mut *self.reader();
         if reader.channels.remove(&channel).is_some() {
@@ -88,6 +88,13 @@ impl Group {
         let channels = &self.reader().channels;
         let channels = channels.iter().map(|(id, mode)| (*id, mode.unwrap_or(usual))).collect();
         guildhall_protocol::Modes { own: usual, channels, is_partial: false, known_offers: None }
+    }
+
+    /// `stream`, and every channel if it is the group-wide one.
+    pub(crate) async fn with_channels(&self, stream: StreamId) -> Result<Vec<StreamId>, Error> {
+        let channels =
+            if stream == self.id().stream() { self.channels().await? } else { Vec::new() };
+        Ok([stream].into_iter().chain(channels.into_iter().map(|(channel, _)| channel)).collect())
     }
 
     /// All that the user can read by `snapshot`, with their role there: its own streams, and every channel.

@@ -7,6 +7,7 @@ import { hasLastingText } from "../rules/text.js";
 import type { Addressed, Content, Entry } from "../wire/entries.js";
 import type { Hash, Key } from "../wire/state.js";
 import { allStreams, listChannels } from "./channels.js";
+import { positionAt } from "./dated.js";
 import { errorForEntry, Refused } from "./errors.js";
 import type { Group } from "./group.js";
 
@@ -85,9 +86,13 @@ export async function clearRaid(
 
 /** Purges the messages and names of `authors` from the time `since` and the user's floor on, and says how many. It removes the application keys that they set last. For the group-wide stream it does so in every channel too. */
 export async function purgeAuthors(group: Group, stream: Hash, authors: ReadonlySet<Key>, since = 0): Promise<number> {
-  const streams = [stream, ...(stream === group.id ? (await listChannels(group)).keys() : [])];
-  const cleared = await inFews(streams, (each) => purgeTexts(group, each, authors, since));
+  const cleared = await inFews(await withChannels(group, stream), (each) => purgeTexts(group, each, authors, since));
   return cleared.reduce((sum, { count }) => sum + count, 0);
+}
+
+/** `stream`, and every channel if it is the group-wide one. */
+async function withChannels(group: Group, stream: Hash): Promise<Hash[]> {
+  return [stream, ...(stream === group.id ? (await listChannels(group)).keys() : [])];
 }
 
 /** It ends with the first few streams among which one fails, once all of those have ended. */
@@ -127,8 +132,15 @@ async function purgeTexts(
   return { count, lasting };
 }
 
-/** Retracts all the user's messages and names in one stream, also those of earlier stays, and says how many. */
+/** Retracts all the user's messages and names in `stream`, also those of earlier stays, and says how many. For the group-wide stream it does so in every channel too. */
 export async function retractAll(group: Group, stream: Hash): Promise<number> {
+  // Also those that a loss has taken, before anything can fail.
+  group.withdrawTexts(stream);
+  const counts = await inFews(await withChannels(group, stream), (each) => retractIn(group, each));
+  return counts.reduce((sum, count) => sum + count, 0);
+}
+
+async function retractIn(group: Group, stream: Hash): Promise<number> {
   group.withdrawTexts(stream);
   const [{ state, numbering }, retractions] = [await group.read(stream, NO_SLOTS), [] as Content[]];
   for (let from = 0n; from <= state.head.position; from += BigInt(LIMITS.ownSlots))
@@ -139,16 +151,8 @@ export async function retractAll(group: Group, stream: Hash): Promise<number> {
 }
 
 async function* scan(group: Group, stream: Hash, since: number): AsyncGenerator<[bigint, Entry], void> {
-  const { state, storedMember, numbering } = await group.read(stream, NO_SLOTS);
-  let [start, end] = [storedMember.floor, state.head.position + 1n];
-  // A stream's time never falls.
-  while (since > 0 && start < end) {
-    const middle = (start + end) / 2n;
-    const [commit] = (await group.read(stream, { kind: "From", start: numbering.position(middle), count: 1 })).page;
-    if (commit && commit.header.time < since) start = middle + 1n;
-    else end = middle;
-  }
-  for await (const page of group.pages(stream, numbering.position(start)))
+  const start = await positionAt(await group.read(stream, NO_SLOTS), since, (window) => group.read(stream, window));
+  for await (const page of group.pages(stream, start))
     for (const { position, entry } of page) if (entry) yield [position, entry];
 }
 

@@ -15,6 +15,7 @@ import type { Frame } from "../wire/frames.js";
 import type { Position } from "../wire/numbers.js";
 import type { TailMode, Window } from "../wire/requests.js";
 import type { Hash } from "../wire/state.js";
+import { BotChannels } from "./bot-channels.js";
 import type { Courier } from "./courier/courier.js";
 import type { GroupCursors, SessionCursors } from "./cursors.js";
 import type { Erasures } from "./erasures.js";
@@ -72,9 +73,10 @@ export interface Session extends AsyncIterable<Event> {
   readonly snapshot: Snapshot;
   /**
    * Only the text messages, in place of the events. Each counts as delivered once the next is asked for, and the group's
-   * `Store` is kept up to date. So after a crash the last few come again, and none is missed.
+   * `Store` is kept up to date. So after a crash the last few come again, and none is missed. A channel that is newly
+   * followed begins at the user's join. `inAllChannels` follows every channel, also those that are made later.
    */
-  texts(): AsyncIterable<Text>;
+  texts(options?: { readonly inAllChannels?: boolean }): AsyncIterable<Text>;
   /** Makes the next spot check at once. */
   spotCheck(): void;
   /** Opens the tail again at once, for an application that knows its connection may be dead. */
@@ -106,6 +108,8 @@ export class Follower {
   private modes: ReadonlyMap<Hash, TailMode> = new Map();
   /** The root of the list of channels that the application was last shown. */
   private channelsRoot: Hash | undefined;
+  /** Set once the session is read for its texts. */
+  private bot: BotChannels | null = null;
   /** The first screen in a light mode. */
   private readonly screen: Window;
   private readonly isNewestFirst: boolean;
@@ -225,7 +229,10 @@ export class Follower {
     const events = this.handOver(this.events(first, isResumed));
     return {
       snapshot: first.value.answer,
-      texts: () => textsOf(events, this.cursors, this.parts.keeper),
+      texts: ({ inAllChannels = false } = {}) => {
+        this.bot = new BotChannels(this.parts.reader, inAllChannels);
+        return textsOf(events, this.cursors, this.parts.keeper);
+      },
       spotCheck: () => this.spotChecks.hasten(),
       reconnect: () => {
         this.parts.user.links.transport.forgetConnections?.();
@@ -376,7 +383,8 @@ export class Follower {
     this.followed.clear();
     for (const { state } of snapshot.streams) this.followed.set(state.head.stream, state);
     for (const [stream] of cursors.saved().cursors) if (!this.followed.has(stream)) yield () => this.remove(stream);
-    const starts = snapshot.streams.map((view) => ({ view, ...this.start(view) }));
+    const views = this.bot ? await this.bot.fromJoin(snapshot, cursors, this.round.signal) : snapshot.streams;
+    const starts = views.map((view) => ({ view, ...this.start(view) }));
     const rejoined = new Set([...this.followed.keys()].filter((stream) => cursors.progress(stream)?.isLeft));
     // The cursor is taken as it is by then, since another call may set it back.
     const place = ({ view, cursor }: (typeof starts)[number]) => {
@@ -427,6 +435,7 @@ export class Follower {
     }
     if (starts.some(({ view }) => this.wouldSkip(view.state.head.stream, endOf(view)))) return false;
     yield { kind: "CaughtUp" };
+    if (this.bot) await this.followNewChannels(this.bot);
     return true;
   }
 
@@ -495,6 +504,12 @@ export class Follower {
     const [told, root] = [this.channelsRoot, this.followed.get(this.parts.directory.group)?.tip.roots.channels];
     this.channelsRoot = root ?? told;
     if (told && root && root !== told) yield { kind: "Channels" };
+  }
+
+  /** Has the session go on with a new snapshot, if a bot is to follow channels that it lacks. */
+  private async followNewChannels(bot: BotChannels): Promise<void> {
+    const wide = this.followed.get(this.parts.directory.group);
+    if (wide && (await bot.followNew(wide, this.round.signal))) this.round.abort();
   }
 
   private remove(stream: Hash): Event {
@@ -583,6 +598,7 @@ export class Follower {
         for (const ended of [stream, ...channels]) yield () => this.remove(ended);
       } else if (start <= position) yield () => this.deliver(mode, commits, state, start, { stream, position });
       yield* this.tellChannels();
+      if (this.bot) await this.followNewChannels(this.bot);
     }
   }
 }

@@ -1,7 +1,9 @@
 //! Changing which channels an open session follows.
 
-use guildhall_protocol::{StreamId, TailMode, Window};
+use futures::future::try_join_all;
+use guildhall_protocol::{Policy, StreamId, TailMode, Window};
 
+use crate::write::moderation::STREAMS_AT_ONCE;
 use crate::{Error, Event, Session};
 
 impl Session {
@@ -31,6 +33,36 @@ impl Session {
     pub fn unfollow(&mut self, channel: StreamId) {
         self.group.unfollow(channel);
         self.renew();
+    }
+
+    /// Has each channel that is new in the last snapshot begin at the user's join, if its first screen
+    /// begins later. Call it before any of their events is taken. Safe to cancel.
+    pub(super) async fn begin_channels_at_join(&mut self) -> Result<(), Error> {
+        let (group, snapshot) = (&self.group.clone(), &self.snapshot.clone());
+        let joined_at = snapshot.streams().first().map_or(0, |it| it.member().joined_at);
+        for some in self.delivery.new_channels().chunks(STREAMS_AT_ONCE) {
+            let start_of = |&channel: &StreamId| async move {
+                // Under the other policy the floor is the join.
+                let time =
+                    if channel.channel_policy() == Some(Policy::Full) { joined_at } else { 0 };
+                let shown = snapshot.stream(channel).expect("only a snapshot's streams begin");
+                Ok::<_, Error>((channel, group.position_at(shown, time).await?))
+            };
+            for (channel, start) in try_join_all(Vec::from_iter(some.iter().map(start_of))).await? {
+                if self.delivery.begin_earlier(channel, start) {
+                    self.cursors.insert(channel, start);
+                    self.renew();
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Goes on with a new snapshot if the group follows other channels than this session.
+    pub(super) fn take_followed(&mut self) {
+        if self.group.modes(self.delivery.modes.own).channels != self.delivery.modes.channels {
+            self.renew();
+        }
     }
 
     /// Call it after each snapshot, and after each frame of the group-wide stream.

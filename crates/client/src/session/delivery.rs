@@ -209,6 +209,29 @@ impl Delivery {
         if is_read { cursor.start(self.modes.of(stream)) } else { admission.end }
     }
 
+    /// The channels whose first cursor is still queued.
+    pub fn new_channels(&self) -> Vec<StreamId> {
+        let added = self.events.iter().filter_map(|it| match it.1 {
+            Some((stream, Move::Place(_))) if stream.is_channel() => Some(stream),
+            _ => None,
+        });
+        added.filter(|it| matches!(self.cursors.progress(*it), Progress::Unread)).collect()
+    }
+
+    /// Has such a channel begin at `start` if that is earlier, and then drops its queued commits.
+    pub fn begin_earlier(&mut self, channel: StreamId, start: u64) -> bool {
+        let is_late = |(_, movement): &(Event, Option<(StreamId, Move)>)| match movement {
+            Some((stream, Move::Place(cursor))) => *stream == channel && start < cursor.messages,
+            _ => false,
+        };
+        if !self.events.iter().any(is_late) {
+            return false;
+        }
+        self.events.retain(|(_, movement)| movement.as_ref().is_none_or(|it| it.0 != channel));
+        self.queue(Event::StreamAdded(channel), channel, Move::Place(Cursor::at(start)));
+        true
+    }
+
     /// Queues what a reader in `mode` has from `start` up to `head`.
     pub fn deliver(
         &mut self,

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use guildhall_protocol::verify::Commit;
-use guildhall_protocol::{Content, Hash, PublicKey, StreamId};
+use guildhall_protocol::{Content, Hash, PublicKey, Refusal, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Event, Session};
@@ -39,20 +39,37 @@ impl Text {
 
 /// A session's text messages. Each counts as delivered once the next is asked for, and the group's
 /// [`Store`](crate::Store) is kept up to date. So after a crash the last few come again, and none is missed.
+/// A channel that is newly [followed](crate::Group::follow) begins at the user's join.
 pub struct Texts {
     session: Session,
     /// Those of the event that is not confirmed yet.
     left: Option<VecDeque<Text>>,
+    /// Whether the last snapshot's new channels have been set to begin at the join.
+    are_channels_begun: bool,
+    is_in_all_channels: bool,
+    /// Whether the channels have been listed since their last change.
+    are_channels_listed: bool,
 }
 
 impl Session {
     /// Only the text messages, in place of the events.
     pub fn texts(self) -> Texts {
-        Texts { session: self, left: None }
+        Texts {
+            session: self,
+            left: None,
+            are_channels_begun: false,
+            is_in_all_channels: false,
+            are_channels_listed: false,
+        }
     }
 }
 
 impl Texts {
+    /// Has the group follow every channel, also those that are made later.
+    pub fn in_all_channels(self) -> Self {
+        Self { is_in_all_channels: true, ..self }
+    }
+
     /// As [`Session::next`], but it waits through any outage.
     pub async fn next(&mut self) -> Result<Option<Text>, Error> {
         let (group, mut failures) = (self.session.group().clone(), 0);
@@ -64,7 +81,7 @@ impl Texts {
                 self.session.confirm();
                 group.persist_aside().await?;
             }
-            match self.session.take().await {
+            match self.take().await {
                 Ok(Some(Event::Commits { commits, .. })) => {
                     self.left = Some(commits.iter().filter_map(Text::of).collect());
                 }
@@ -77,5 +94,31 @@ impl Texts {
                 Err(error) => return Err(error),
             }
         }
+    }
+
+    async fn take(&mut self) -> Result<Option<Event>, Error> {
+        match self.tend_channels().await {
+            // The user is out of the group, which the session will tell.
+            Err(Error::Refused(Refusal::NoAccess) | Error::NotMember) => {}
+            tended => tended?,
+        }
+        let event = self.session.take().await?;
+        self.are_channels_begun &= !matches!(event, Some(Event::Snapshot(_)));
+        self.are_channels_listed &= !matches!(event, Some(Event::Channels));
+        Ok(event)
+    }
+
+    async fn tend_channels(&mut self) -> Result<(), Error> {
+        if !self.are_channels_begun {
+            self.session.begin_channels_at_join().await?;
+            self.are_channels_begun = true;
+        }
+        if self.is_in_all_channels && !self.are_channels_listed {
+            let group = self.session.group().clone();
+            group.channels().await?.into_iter().try_for_each(|(id, _)| group.follow(id))?;
+            self.are_channels_listed = true;
+        }
+        self.session.take_followed();
+        Ok(())
     }
 }

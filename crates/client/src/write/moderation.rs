@@ -9,7 +9,7 @@ use std::pin::pin;
 use futures::TryStreamExt;
 use futures::future::{join_all, try_join_all};
 use guildhall_protocol::limits::{PURGE_POSITIONS_MAX, PURGE_RANGES_MAX, READS_MAX};
-use guildhall_protocol::verify::{Commit, Receipt};
+use guildhall_protocol::verify::{Commit, Receipt, VerifiedStream};
 use guildhall_protocol::{
     Class, Content, Entry, Positions, PublicKey, Refusal, Role, Setting, StreamId, Time, Window,
 };
@@ -23,7 +23,7 @@ const REQUEST_ENTRIES: usize = 64;
 /// Entries under way at once.
 const WAVE_ENTRIES: usize = 8 * REQUEST_ENTRIES;
 /// Streams that are cleared side by side. A group may have a thousand channels, most of them short.
-const STREAMS_AT_ONCE: usize = READS_MAX / 4;
+pub(crate) const STREAMS_AT_ONCE: usize = READS_MAX / 4;
 
 /// Everyone who has joined a stream by one invite since some time, unless they now have a role there.
 #[derive(Clone, Debug)]
@@ -180,11 +180,7 @@ impl Group {
         authors: &BTreeSet<PublicKey>,
         since: Time,
     ) -> Result<Cleared, Error> {
-        let channels =
-            if stream == self.id().stream() { self.channels().await? } else { Vec::new() };
-        let channels = channels.into_iter().map(|(channel, _)| channel);
-        let streams = Vec::from_iter([stream].into_iter().chain(channels));
-        self.clear_streams(&streams, (authors, since), |_| false).await
+        self.clear_streams(&self.with_channels(stream).await?, (authors, since), |_| false).await
     }
 
     /// It ends with the first few streams among which one fails.
@@ -255,7 +251,7 @@ impl Group {
         since: Time,
         mut each: impl FnMut(u64, &Entry),
     ) -> Result<(), Error> {
-        let start = self.position_at(stream, since).await?;
+        let start = self.position_at(&self.read(stream, Window::NONE).await?.stream, since).await?;
         let pages = self
             .export(stream, start..u64::MAX, READS_MAX / 2, std::convert::identity::<Vec<Commit>>)
             .await?;
@@ -269,17 +265,22 @@ impl Group {
     }
 
     /// That of the first readable commit from `time` on. A stream's time never falls.
-    async fn position_at(&self, stream: StreamId, time: Time) -> Result<u64, Error> {
-        let shown = self.read(stream, Window::NONE).await?.stream;
-        let mut left = shown.indexes();
+    pub(crate) async fn position_at(
+        &self,
+        shown: &VerifiedStream,
+        time: Time,
+    ) -> Result<u64, Error> {
+        let (stream, mut left) = (shown.id(), shown.indexes());
+        // Most often it is the first.
+        let mut start = left.start;
         while time > 0 && !left.is_empty() {
-            let start = left.start.midpoint(left.end);
             let page =
                 self.read_indexes(stream, Window::From { start: start.0, count: 1 }).await?.page;
             match page.first().is_some_and(|commit| commit.header().time < time) {
                 true => left.start = start + 1,
                 false => left.end = start,
             }
+            start = left.start.midpoint(left.end);
         }
         Ok(shown.numbering().position(left.start))
     }

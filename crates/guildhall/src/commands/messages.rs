@@ -34,7 +34,8 @@ pub enum MessageCommand {
         /// The message's position
         #[arg(required_unless_present = "all")]
         position: Option<u64>,
-        /// All your messages and names there, also from before you last joined
+        /// All your messages and names there, also from before you last joined. GROUP includes its
+        /// channels, and no circle
         #[arg(long, conflicts_with = "position")]
         all: bool,
     },

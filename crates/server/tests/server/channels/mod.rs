@@ -1,5 +1,6 @@
 //! Channels: who writes and reads them, and what they outlast.
 
+mod bots;
 mod lasting;
 mod lies;
 mod reading;

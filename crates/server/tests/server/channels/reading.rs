@@ -158,3 +158,21 @@ fn a_join_is_one_commit_and_as_many_bytes_with_a_thousand_channels_as_with_one()
     assert_eq!(few, many);
     assert_eq!([has_room, is_full], [None, Some(Refusal::TooLarge.into())]);
 }
+
+#[test]
+fn retracting_all_in_the_group_covers_its_channels_and_no_circle() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (bob, channel) = (scene.member().await, scene.channel(Policy::Full).await);
+        let (archived, circle) = (scene.channel(Policy::Full).await, scene.circle(&[&bob]).await);
+        for stream in [scene.stream, channel, archived, circle] {
+            bob.group.send_text(stream, "mine").await.unwrap();
+        }
+        scene.owner.archive_channel(archived, true).await.unwrap();
+        scene.post(channel, "hers").await;
+        assert_eq!(bob.group.retract_all(scene.stream).await, Ok(3));
+        assert_eq!(read_texts(&bob, channel).await, ["hers"]);
+        assert_eq!(read_texts(&bob, archived).await, [""; 0]);
+        assert_eq!(read_texts(&bob, circle).await, ["mine"]);
+    });
+}

@@ -24,7 +24,7 @@ fn a_timeout_holds_in_every_stream_through_a_rejoin_and_every_copy_until_it_ends
         let silenced = refused(Refusal::TimedOut(until));
         assert_eq!(ada.group.create_circle("den", Policy::Full).await.map(drop), silenced);
         assert_eq!(ada.group.set_name("spam").await.map(drop), silenced);
-        for stream in streams {
+        for stream in streams.into_iter().rev() {
             assert_eq!(ada.group.retract_all(stream).await, Ok(1));
         }
         ada.group.leave(streams[2]).await.unwrap();
