@@ -47,6 +47,7 @@ pub async fn run(account: &mut Account, place: &Place) -> Outcome {
             names.look_up(maker.into_iter().chain(invite.is_offer().then_some(key))).await?;
             let is_live = if expires < now || has_lapsed { Some(false) } else { is_backed };
             let term = match is_live {
+                Some(true) if expires == u32::MAX => "does not expire".into(),
                 Some(true) => format!("expires {}", timestamp(expires)),
                 Some(false) if expires < now => format!("expired {}", timestamp(expires)),
                 Some(false) if has_lapsed => "ended when they were out of the group".into(),

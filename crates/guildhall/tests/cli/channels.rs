@@ -36,8 +36,13 @@ fn channels_are_made_followed_moderated_and_archived() {
     ada.ok("ban Guild eve");
     ada.ok("purge Guild --author eve");
     assert!(!bob.ok("history Guild/help").contains("spam"));
+    bob.ok("send Guild/help regret");
+    bob.ok("retract Guild --all");
+    assert!(!ada.ok("history Guild/help").contains("regret"));
     ada.ok("channel rename Guild/help attic");
     ada.ok("channel archive Guild/attic");
     bob.fails("send Guild/attic hi", Kind::Refused, "archived");
     ada.ok("audit Guild/attic");
+    let listing = format!("admin group list --config {}", server.config_file().display());
+    assert_eq!(ada.column(&listing, "circles"), [json!(0)]);
 }

@@ -35,6 +35,7 @@ fn a_lasting_link_outlasts_its_maker_and_a_timeout_a_rejoin() {
     let (ada, plain) = world.guild(&server);
     let lasting = ada.invite("Guild --lasting");
     assert!(ada.column("invite list Guild", "expires").contains(&json!(u32::MAX)));
+    assert!(ada.ok("invite list Guild").contains("does not expire"));
     let heir = world.member("heir", &plain);
     ada.ok("owner Guild heir");
     heir.ok("kick Guild ada");

@@ -129,7 +129,9 @@ impl Census {
                 owner,
                 owner_handle: owner.and_then(|owner| handles.get(&owner).cloned()),
                 members: roster.map_or(0, |roster| roster.len()),
-                circles: held.map_or(0, |it| it.streams.len().saturating_sub(1) as u64),
+                circles: held.map_or(0, |it| {
+                    it.streams.keys().filter(|it| !it.is_channel()).count().saturating_sub(1) as u64
+                }),
                 bytes: self.bytes(group),
                 memory_bytes: view.held(group).map(|it| footprint.of_group(it.id())).sum(),
                 blocked_since: block.map(|it| it.since),
