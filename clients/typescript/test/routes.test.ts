@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { gapMs } from "../src/routing/budget.js";
 import { Router } from "../src/routing/router.js";
 import { type Json, vectors } from "./vectors.js";
 
@@ -10,6 +11,11 @@ function flat(variant: Json): Json {
   const [type, fields] = typeof variant === "string" ? [variant] : (Object.entries(variant)[0] as [string, object]);
   return { type, ...fields };
 }
+
+test("the waits between dials", () => {
+  for (const { spent, reliance, random, gap_ms } of vectors("dials").cases)
+    assert.equal(gapMs(spent, reliance, random), gap_ms);
+});
 
 for (const { name, has_home, outage_limit, steps } of vectors("routes").cases) {
   test(`routes: ${name}`, () => {

@@ -13,7 +13,7 @@ use crate::router::{Source, Standing};
 use crate::state::time::Moment;
 use crate::{Fault, Silence};
 
-/// Resolves when a question has ended, or is no longer worth waiting for.
+/// Resolves when a question has ended.
 type End = Shared<BoxFuture<'static, ()>>;
 
 #[derive(Default)]
@@ -79,7 +79,7 @@ impl AskedSources {
         self.asked.iter().filter_map(|it| it.awaited.clone()).collect()
     }
 
-    /// No answer waits any more for those of `ends` whose questions are still open.
+    /// No answer waits any more for those of `ends` that are still to come.
     pub fn give_up(&mut self, ends: &[End], now: Time) {
         for asked in &mut self.asked {
             if asked.awaited.take_if(|own| ends.iter().any(|end| end.ptr_eq(own))).is_some() {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use guildhall_flow::backoff_limit;
 use guildhall_host::{Clock, Host, Net, Random};
-use guildhall_link::Link;
+use guildhall_link::{Link, Reliance};
 use guildhall_protocol::verify::{AuthorCheck, CheckAll};
 use guildhall_protocol::{
     Addressed, Card, Charter, GroupId, Hint, HomeProof, Keyring, Profile, PublicKey, SecretKey,
@@ -136,7 +136,7 @@ impl Client {
     /// A client for the user with these `keys`, which may be one [`SecretKey`]. It opens nothing yet.
     pub fn new(keys: impl Into<Keyring>, environment: Environment, options: Options) -> Self {
         let Environment { net, random, .. } = &environment;
-        let link = |home| Link::new(home, net.clone(), random.clone());
+        let link = |home| Link::new(home, net.clone(), random.clone()).on_budget(Reliance::Sole);
         let home = options.home.as_ref().map(link).map(Arc::new);
         let used = home.clone().filter(|_| !options.direct);
         let dispatcher = Arc::new(Dispatcher::new(used, random.clone(), options.outage_limit));
@@ -231,6 +231,7 @@ impl Client {
 
     pub(crate) fn forget_connections(&self) {
         self.0.environment.net.forget_connections();
+        self.0.home.iter().chain(&*self.0.links.lock()).for_each(|link| link.refill_budget());
     }
 
     pub(crate) fn clock(&self) -> Arc<dyn Clock> {
@@ -268,7 +269,8 @@ impl Client {
             links.remove(unused);
         }
         let Environment { net, random, .. } = &self.0.environment;
-        let link = Arc::new(Link::new(hint, net.clone(), random.clone()));
+        let reliance = if self.home().is_some() { Reliance::Spare } else { Reliance::Sole };
+        let link = Arc::new(Link::new(hint, net.clone(), random.clone()).on_budget(reliance));
         links.push(link.clone());
         link
     }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::{OptionFuture, RemoteHandle};
 use guildhall_host::{Lane, NetError, Route};
 use guildhall_link::{CallError, Link, Reply};
@@ -33,11 +34,13 @@ pub(crate) struct Connection {
     doubt: Option<(u64, RemoteHandle<()>)>,
     /// While the tail is idle. Ends if its replica is found silent.
     pings: Option<RemoteHandle<()>>,
+    /// How the home has sent the reader on, unless the tail has moved since.
+    sent_on: Option<Status>,
 }
 
 impl Connection {
     pub fn new(reply: Reply, link: Arc<Link>, way: Way, ticket: Ticket) -> Self {
-        Self { reply, link, way, ticket, doubt: None, pings: None }
+        Self { reply, link, way, ticket, doubt: None, pings: None, sent_on: None }
     }
 
     /// The next frame. If the router wants the tail elsewhere, it has ended. Safe to cancel.
@@ -55,7 +58,7 @@ impl Connection {
             let tested = OptionFuture::from(self.doubt.as_mut().map(|(_, test)| test));
             let (received, is_tested) = tokio::select! {
                 biased;
-                () = moved => return Ok(Ok(None)),
+                () = moved => return self.sent_on.map_or(Ok(Ok(None)), |_| Err(Fault::CutOff)),
                 received = self.reply.next(&self.link) => (received, false),
                 Some(()) = tested => (None, true),
                 Some(()) = OptionFuture::from(self.pings.as_mut()) => (None, false),
@@ -87,18 +90,33 @@ impl Connection {
         let ping = group.finder().directory.request(group.id());
         self.pings = Some(spawn(ping_until_silent(self.link.clone(), self.reply.replica, ping)));
         match (self.way, status) {
-            (Way::Home, Status::CutOff | Status::Congested) => return Err(Fault::CutOff),
+            (Way::Home, Status::CutOff | Status::Congested) => {
+                self.sent_on = Some(status);
+                self.ticket.tell(self.way, News::SentOn);
+                if let Some(Decision::Reopen { .. }) = self.ticket.next().now_or_never() {
+                    return Err(Fault::CutOff);
+                }
+            }
+            (_, Status::Idle) if self.sent_on == Some(Status::CutOff) => self.stay(),
             (Way::Home, Status::Check(wanted)) => group.challenged(wanted, self.reply.replica),
             _ => {}
         }
         Ok(())
     }
 
+    /// The tail is moving, so a reader who was sent on need not go.
+    pub fn stay(&mut self) {
+        if self.sent_on.take().is_some() {
+            self.ticket.tell(self.way, News::Heard(0));
+        }
+    }
+
     /// Tells the router why the tail is over.
     pub fn end(self, group: &Group, fault: Option<&Fault>) {
         if let Some(fault) = fault {
             group.note_incident(self.link.server(), fault);
-            if *fault != Fault::CutOff {
+            // A full link or a starved process is one replica's, so a reader comes back to another.
+            if *fault != Fault::CutOff || self.sent_on == Some(Status::Congested) {
                 self.link.avoid(self.reply.replica);
             }
         }

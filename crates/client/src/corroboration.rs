@@ -23,11 +23,6 @@ use crate::{Client, Fault, Group, Silence};
 /// How long an answer waits for sources that have yet to speak.
 const PATIENCE: Duration = Duration::from_secs(1);
 
-/// A question takes three round trips, so a source that has taken no connection by now would be late.
-const DIAL_PATIENCE: Duration = Duration::from_millis(400);
-/// This leaves its other replicas a round trip of 250 ms, which is more than a second would.
-const DIAL_HEAD_START: Duration = Duration::from_millis(150);
-
 const WANTED: [Due; 3] = [Due::Soon, Due::One, Due::Now];
 
 impl Routing {
@@ -38,8 +33,8 @@ impl Routing {
             Self::Routine | Self::Test | Self::Reopen | Self::Gap | Self::History => {
                 Some(Purpose::Upkeep)
             }
-            Self::Check { is_first: true } => Some(Purpose::FirstCheck),
-            Self::Check { is_first: false } => Some(Purpose::Check),
+            Self::Check { is_first: true, .. } => Some(Purpose::FirstCheck),
+            Self::Check { is_first: false, .. } => Some(Purpose::Check),
             Self::Order | Self::Patient => None,
         }
     }
@@ -152,15 +147,8 @@ impl Group {
         }
         for source in sources {
             let question = tokio::spawn(self.clone().question(source.clone(), routing));
-            let link = source.clone();
-            let end = async move {
-                tokio::select! {
-                    biased;
-                    _ = question => {}
-                    () = link.until_unreached(DIAL_HEAD_START, DIAL_PATIENCE) => {}
-                }
-            };
-            finder.sources.begin(source, end.boxed().shared(), &*self.client().clock());
+            let end = question.map(drop).boxed().shared();
+            finder.sources.begin(source, end, &*self.client().clock());
         }
     }
 
@@ -170,9 +158,11 @@ impl Group {
         self.ask_sources(way, routing);
         let ends = self.finder().sources.awaited();
         let left = deadline.map_or(PATIENCE, |at| at.duration_since(Instant::now()) / 2);
-        let _ = timeout(PATIENCE.min(left), join_all(ends.clone())).await;
+        let is_late = timeout(PATIENCE.min(left), join_all(ends.clone())).await.is_err();
         let (clock, known) = (self.client().clock(), &mut self.finder().sources);
-        known.give_up(&ends, clock.wall().as_secs() as Time);
+        if is_late {
+            known.give_up(&ends, clock.wall().as_secs() as Time);
+        }
         known.answered = Some(Moment::now(&*clock));
     }
 

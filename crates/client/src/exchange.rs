@@ -64,6 +64,7 @@ impl<'a> Exchange<'a> {
         let routing = question.routing();
         let (kind, limit) = match routing {
             Routing::Live | Routing::Routine | Routing::History => (Kind::Plain, limit),
+            Routing::Check { looks_live: true, .. } => (Kind::Early, limit),
             Routing::Test | Routing::Check { .. } => (Kind::Upkeep, limit),
             // A probe cannot tell a home that holds a page from one that waits its turn at a busy
             // authority, and a crowd that goes direct fetches what its homes would share.

@@ -18,6 +18,8 @@ pub(crate) enum Routing {
     /// A session's spot check.
     Check {
         is_first: bool,
+        /// A home on another server says that all is well, and the last one was answered.
+        looks_live: bool,
     },
     /// Live, and in place of a tail that has ended.
     Reopen,

@@ -104,7 +104,10 @@ impl Tail {
         loop {
             if let Some(frame) = self.signed.pop_front() {
                 match self.advance(group, frame?)? {
-                    Some(news) => return Ok(news),
+                    Some(news) => {
+                        self.connection.stay();
+                        return Ok(news);
+                    }
                     None => continue,
                 }
             }

@@ -16,6 +16,7 @@ use guildhall_protocol::{Frame, Problem};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::budget::Budget;
 use crate::silence::{Meter, Silence};
 use crate::{CallError, Link, Reply, SILENT_AFTER};
 
@@ -80,6 +81,22 @@ fn take_lead(lead: &watch::Sender<Option<(usize, Lead)>>, replica: usize, by: Le
         *lead = if is_new { Some((replica, by)) } else { *lead };
         is_new
     });
+}
+
+/// A dial that has been paid for. One that ends before it could be called silent is refunded, unless the
+/// server failed it. Otherwise a home could use the budget up, by having probes begun and dropped.
+struct Dial<'a> {
+    link: &'a Link,
+    began: Instant,
+    has_failed: bool,
+}
+
+impl Drop for Dial<'_> {
+    fn drop(&mut self) {
+        if !self.has_failed && self.began.elapsed() < SILENT_AFTER + self.link.timeout() {
+            self.link.health.lock().budget.iter_mut().for_each(Budget::refund);
+        }
+    }
 }
 
 pub(crate) struct Calling<'a> {
@@ -183,12 +200,20 @@ impl<'a> Calling<'a> {
         let mut failure = CallError::Net(NetError::Unreachable("no address".into()));
         let (called, mut silences, mut rounds) = (Instant::now(), 0, 0);
         loop {
-            let latest = link.choose(lane, |replica| asked[replica] == Asked::Not);
-            let first = match latest {
-                Some(replica) => {
+            let chosen = link.choose(lane, |replica| asked[replica] == Asked::Not);
+            let latest = chosen.map(|(replica, _)| replica);
+            // A call makes at least one try, and the next dial only if that is due soon.
+            let is_worth = |due: &Instant| {
+                asked.iter().all(|it| *it == Asked::Not)
+                    || failure.is_unsent() && *due <= Instant::now() + STATUS_PERIOD
+            };
+            let first = match chosen {
+                Some((replica, is_paid)) => {
                     asked[replica] = Asked::Waiting;
                     self.copies.fetch_add(1, Ordering::Relaxed);
-                    attempts.push(self.attempt_unless_outrun(replica));
+                    let dial =
+                        is_paid.then(|| Dial { link, began: Instant::now(), has_failed: false });
+                    attempts.push(self.attempt_unless_outrun(replica, dial));
                     match (lane, hedge) {
                         (Lane::Live, Hedge::Late) if link.is_new() => Duration::ZERO,
                         (Lane::Live, Hedge::Late) => FIRST_STATUS,
@@ -196,6 +221,12 @@ impl<'a> Calling<'a> {
                     }
                 }
                 None if attempts.is_empty() => {
+                    let due = link.dial_due().filter(|_| asked.contains(&Asked::Not));
+                    if let Some(due) = due.filter(is_worth) {
+                        // Another call may find the server well meanwhile.
+                        sleep_until(due.min(Instant::now() + FIRST_STATUS)).await;
+                        continue;
+                    }
                     link.health.lock().out_at = Some(Instant::now());
                     return Err(failure);
                 }
@@ -231,38 +262,41 @@ impl<'a> Calling<'a> {
                     }
                 }
             };
-            tokio::select! {
-                            biased;
-                            Some((replica, result)) = ended => match result {
-                                Ok((frame, frames)) => {
-                                    let late = |other: &usize| *other != replica && asked[*other] == Asked::Late;
-                                    link.answered(replica, &frame, (0..asked.len()).filter(late));
-                                    return Ok((replica, frame, frames));
-                                }
-                                Err(error) => {
-                                    asked[replica] = Asked::Failed;
-                                    self.copies.fetch_sub(error.is_unsent().into(), Ordering::Relaxed);
-                                    link.avoid(replica);
-                                    // A crowd that went on to the other replicas would make three calls of one.
-            let is_last = error == NetError::Crowded.into() && attempts.is_empty()
-            || hedge == Hedge::Never && !error.is_unsent()
-                                        || error == CallError::Unavailable
-                                            && attempts.is_empty()
-                                            && link.health.lock().out_at.as_mut().map(|at| *at = Instant::now()).is_some();
-
-            failure = failure.or_more_telling(error);
-                                    if is_last {
-                                        return Err(failure);
-                                    }
-                                }
-                            },
-                            () = late, if hedge != Hedge::Never => {
-                                if let Some(replica) = latest.filter(|it| asked[*it] == Asked::Waiting) {
-                                    (silences, asked[replica]) = (silences + 1, Asked::Late);
-                                    link.avoid(replica);
-                                }
-                            }
-                        }
+            let ended = tokio::select! {
+                biased;
+                Some(ended) = ended => Some(ended),
+                () = late, if hedge != Hedge::Never => None,
+            };
+            match ended {
+                Some((replica, Ok((frame, frames)))) => {
+                    let late = |other: &usize| *other != replica && asked[*other] == Asked::Late;
+                    link.answered(replica, &frame, (0..asked.len()).filter(late));
+                    return Ok((replica, frame, frames));
+                }
+                Some((replica, Err(error))) => {
+                    asked[replica] = Asked::Failed;
+                    self.copies.fetch_sub(error.is_unsent().into(), Ordering::Relaxed);
+                    link.avoid(replica);
+                    let is_still_out =
+                        || link.health.lock().out_at.as_mut().map(|at| *at = Instant::now());
+                    // A crowd that went on to the other replicas would make three calls of one.
+                    let is_last = error == NetError::Crowded.into() && attempts.is_empty()
+                        || hedge == Hedge::Never && !error.is_unsent()
+                        || error == CallError::Unavailable
+                            && attempts.is_empty()
+                            && is_still_out().is_some();
+                    failure = failure.or_more_telling(error);
+                    if is_last {
+                        return Err(failure);
+                    }
+                }
+                None => {
+                    if let Some(replica) = latest.filter(|it| asked[*it] == Asked::Waiting) {
+                        (silences, asked[replica]) = (silences + 1, Asked::Late);
+                        link.avoid(replica);
+                    }
+                }
+            }
             self.lead.send_replace(None);
         }
     }
@@ -270,6 +304,7 @@ impl<'a> Calling<'a> {
     async fn attempt_unless_outrun(
         &self,
         replica: usize,
+        dial: Option<Dial<'_>>,
     ) -> (usize, Option<Result<(Bytes, Frames), CallError>>) {
         let (link, mut leads) = (self.link, self.lead.subscribe());
         let is_dialling = || match link.stage(replica, self.call.1) {
@@ -284,7 +319,7 @@ impl<'a> Calling<'a> {
         tokio::select! {
             biased;
             _ = leads.wait_for(is_outrun) => {}
-            result = self.attempt(replica) => return (replica, Some(result)),
+            result = self.attempt(replica, dial) => return (replica, Some(result)),
         }
         if let Some((alive, Lead::Alive)) = *leads.borrow() {
             link.health.lock().preferred = alive;
@@ -293,12 +328,15 @@ impl<'a> Calling<'a> {
         (replica, None)
     }
 
-    /// Follows a connection while it is being made, and notes if it `has_waited` in line.
-    async fn follow_dial(&self, replica: usize, has_waited: &mut bool) -> Infallible {
-        let Some(mut stages) = self.link.net.stage(&self.link.addresses[replica], self.call.1)
-        else {
-            return pending().await;
-        };
+    /// Follows a connection's `stages` while it is being made, and notes if it `has_waited` in line.
+    async fn follow_dial(
+        &self,
+        replica: usize,
+        stages: &mut Option<watch::Receiver<Stage>>,
+        has_waited: &mut bool,
+    ) -> Infallible {
+        *stages = self.link.net.stage(&self.link.addresses[replica], self.call.1);
+        let Some(stages) = stages else { return pending().await };
         let mut stage = *stages.borrow_and_update();
         while stage != Stage::Open {
             match Box::pin(timeout(2 * STATUS_PERIOD, stages.changed())).await {
@@ -324,7 +362,29 @@ impl<'a> Calling<'a> {
         pending().await
     }
 
-    async fn attempt(&self, replica: usize) -> Result<(Bytes, Frames), CallError> {
+    async fn attempt(
+        &self,
+        replica: usize,
+        mut dial: Option<Dial<'_>>,
+    ) -> Result<(Bytes, Frames), CallError> {
+        let mut stages = None;
+        let outcome = self.converse(replica, &mut stages).await;
+        if let Err(error) = &outcome {
+            if *error != CallError::Unavailable {
+                self.link.health.lock().dialled &= !(1 << replica);
+            }
+            // A host that refuses at once has no process that a dial could harm.
+            let was_taken = stages.is_some_and(|it| *it.borrow() != Stage::Dialling);
+            dial.iter_mut().for_each(|it| it.has_failed = was_taken || !error.is_unsent());
+        }
+        outcome
+    }
+
+    async fn converse(
+        &self,
+        replica: usize,
+        stages: &mut Option<watch::Receiver<Stage>>,
+    ) -> Result<(Bytes, Frames), CallError> {
         let (link, (route, lane, body)) = (self.link, self.call.clone());
         let (server, address) = (link.server.0, link.addresses[replica].clone());
         let (began, meter) = (Instant::now(), self.meter.clone());
@@ -334,7 +394,7 @@ impl<'a> Calling<'a> {
         let reply = tokio::select! {
             biased;
             reply = link.net.call(Call { server, address, lane, route, body }) => reply?,
-            never = self.follow_dial(replica, &mut has_waited) => match never {},
+            never = self.follow_dial(replica, stages, &mut has_waited) => match never {},
         };
         meter.count(0);
         let (lead, mut bytes) = (self.lead.clone(), 0);
@@ -355,6 +415,10 @@ impl<'a> Calling<'a> {
             }
             if Frame::problem(&frame) == Some(Problem::Unavailable) {
                 return Err(CallError::Unavailable);
+            }
+            // A replica that does not serve says to wait before it says that.
+            if !Frame::is_status(&frame) || last.is_some() {
+                link.refill_budget();
             }
             if !self.observer.is_interim(replica, &frame) {
                 if frame.len() > ANSWER_BYTES_MIN && !has_waited {

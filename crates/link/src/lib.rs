@@ -1,5 +1,6 @@
 //! Calls to a server, by way of whichever of its replicas works.
 
+mod budget;
 mod call;
 mod order;
 mod reply;
@@ -10,13 +11,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use guildhall_flow::{CALL_LIMIT, Rtt, TIMEOUT_MIN, WAIT_LIMIT};
-use guildhall_host::{Expected, Frames, Lane, Net, NetError, Random, Route, Stage};
+use guildhall_host::{Frames, Lane, Net, NetError, Random, Route, Stage};
 use guildhall_protocol::limits::{FRAME_BYTES_MAX, STATUS_PERIOD};
 use guildhall_protocol::{DecodeError, Frame, Hint, PublicKey, decode_message};
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::Instant;
 
+use crate::budget::Budget;
+pub use crate::budget::Reliance;
 use crate::call::Calling;
 pub use crate::call::{Hedge, Observer};
 pub use crate::order::order;
@@ -77,6 +80,10 @@ struct Health {
     pace: Option<u64>,
     /// One bit for each replica that has been called since its connections were closed.
     called: u32,
+    /// Those of them whose connections have not failed since, so that a call needs no dial.
+    dialled: u32,
+    /// A server's own links have none.
+    budget: Option<Budget>,
     /// The last failure, if every replica has failed since one answered with more than the chain.
     out_at: Option<Instant>,
     /// When a replica last had this caller in line.
@@ -88,6 +95,17 @@ impl Link {
     pub fn new(server: &Hint, net: Arc<dyn Net>, random: Arc<dyn Random>) -> Self {
         let number = u64::from_le_bytes(random.bytes());
         Self::in_order(server, net, random, number)
+    }
+
+    /// A user's link, which dials ever more rarely while the server is in trouble.
+    pub fn on_budget(self, reliance: Reliance) -> Self {
+        self.health.lock().budget = Some(Budget::new(reliance));
+        self
+    }
+
+    /// Forgets what dials have cost, for a user whose own network has changed.
+    pub fn refill_budget(&self) {
+        self.health.lock().budget.iter_mut().for_each(Budget::refill);
     }
 
     /// A link that calls the replicas in the [`order`] of that `number`.
@@ -157,33 +175,6 @@ impl Link {
         in_line_at.is_some_and(|at| at.elapsed() < WAIT_LIMIT) || self.is_in_line(lane)
     }
 
-    /// Beside a call: returns if no replica's host answers a dial within `limit`, and else never.
-    /// The others are dialled too once the call's own has had its `head_start`.
-    pub async fn until_unreached(&self, head_start: Duration, limit: Duration) {
-        let stages = || (0..self.addresses.len()).filter_map(|it| self.stage(it, Lane::Live));
-        let is_unreached =
-            || stages().next().is_some() && stages().all(|stage| stage == Stage::Dialling);
-        let (own, began) = (self.replica(), Instant::now());
-        sleep(head_start).await;
-        if is_unreached()
-            && let Some(mut stage) = self.net.stage(&self.addresses[own], Lane::Live)
-        {
-            for (replica, address) in self.addresses.iter().enumerate() {
-                self.health.lock().called |= 1 << replica;
-                self.net.warm(self.server.0, address, Expected::BytesPerSecond(0));
-            }
-            let connected = stage.wait_for(|stage| *stage != Stage::Dialling);
-            // It was only far, and is spared the other handshakes.
-            if timeout_at(began + limit, connected).await.is_ok_and(|it| it.is_ok()) {
-                self.keep(1 << own);
-            }
-        }
-        sleep_until(began + limit).await;
-        if !is_unreached() {
-            std::future::pending().await
-        }
-    }
-
     /// Stops preferring `replica`, for a caller whose reply from it broke off or stalled.
     pub fn avoid(&self, replica: usize) {
         let mut health = self.health.lock();
@@ -221,6 +212,7 @@ impl Link {
         let mut health = self.health.lock();
         let closed = health.called & !kept;
         health.called &= kept;
+        health.dialled &= kept;
         let addresses = self.addresses.iter().enumerate();
         addresses.filter(|(at, _)| closed >> at & 1 == 1).for_each(|(_, it)| self.net.close(it));
     }
@@ -229,7 +221,7 @@ impl Link {
     /// that reply.
     ///
     /// Any frame but `Problem::Unavailable` is an answer, so obeying `Problem::Busy` is up to
-    /// the caller. The call fails once every replica has failed, and from then on at the first
+    /// the caller. The call fails once every replica that the budget allows has failed, and from then on at the first
     /// that says it cannot answer. While one stays silent it goes on trying the others, so callers
     /// set their own time limit.
     pub async fn call(
@@ -271,10 +263,20 @@ impl Link {
         self.order[at..].iter().chain(&self.order[..at]).copied()
     }
 
-    /// The next replica to ask, of those that `may` be. Nobody waits in line who is in already.
-    fn choose(&self, lane: Lane, may: impl Fn(usize) -> bool) -> Option<usize> {
+    /// When the budget allows another dial.
+    fn dial_due(&self) -> Option<Instant> {
+        self.health.lock().budget.as_ref().map(Budget::due)
+    }
+
+    /// The next replica to ask, of those that `may` be, and whether its dial was paid for. Nobody
+    /// waits in line who is in already.
+    fn choose(&self, lane: Lane, may: impl Fn(usize) -> bool) -> Option<(usize, bool)> {
         let mut health = self.health.lock();
-        let mut order = self.onwards(health.preferred).filter(|it| may(*it));
+        let may_dial = health.budget.as_ref().is_none_or(|it| it.due() <= Instant::now());
+        let dialled = health.dialled;
+        let is_dialled = |replica: usize| dialled >> replica & 1 == 1;
+        let mut order =
+            self.onwards(health.preferred).filter(|it| may(*it) && (may_dial || is_dialled(*it)));
         let mut replica = order.next()?;
         if self.stage(replica, lane) == Some(Stage::InLine) {
             replica =
@@ -282,7 +284,10 @@ impl Link {
         }
         health.sent += 1;
         health.called |= 1 << replica;
-        Some(replica)
+        health.dialled |= 1 << replica;
+        let budget = health.budget.as_mut().filter(|_| !is_dialled(replica));
+        let paid = budget.map(|it| it.spend(u16::from_le_bytes(self.random.bytes())));
+        Some((replica, paid.is_some()))
     }
 
     fn answered(&self, replica: usize, frame: &[u8], silent: impl Iterator<Item = usize>) {
@@ -315,10 +320,15 @@ impl Link {
             Lane::Live => Duration::ZERO,
             _ => CALL_LIMIT - STATUS_PERIOD,
         };
+        least.max(self.timeout())
+    }
+
+    /// That margin on a live lane, of a server that is not busy.
+    fn timeout(&self) -> Duration {
         let rtt = self.health.lock().rtt;
         // A first call takes two handshakes and the request.
         let path = rtt.is_unknown().then(|| self.round_trip()).flatten();
-        least.max(rtt.timeout()).max(path.map_or(Duration::ZERO, |path| path * 3 + TIMEOUT_MIN))
+        rtt.timeout().max(path.map_or(Duration::ZERO, |path| path * 3 + TIMEOUT_MIN))
     }
 
     /// How long the quickest connection took.

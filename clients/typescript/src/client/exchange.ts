@@ -16,6 +16,8 @@ export class Exchange<T> {
   way: Way = "Home";
   isAnswered = false;
   private readonly calls: Partial<Record<Way, AbortController>> = {};
+  /** How one of the home's replicas has sent the tail on, unless it has moved since. */
+  private sentOn: { readonly status: string; readonly address: string } | null = null;
   private readonly abort = () => this.reject(this.terms.signal.reason);
 
   constructor(
@@ -44,6 +46,9 @@ export class Exchange<T> {
 
   /** Ends the tail, which is to go the other way. */
   reopen(): void {
+    // A full link or a starved process is one replica's, so a reader comes back to another.
+    if (this.sentOn?.status === "Congested") this.router.user.home?.avoid(this.sentOn.address);
+    if (this.sentOn) this.fail("Home", this.errors.Home, "CutOff");
     this.calls[this.way]?.abort(this.way === "Home" ? new Error("the home has failed a request") : new Superseded());
   }
 
@@ -150,6 +155,7 @@ export class Exchange<T> {
           throw error;
         });
         if (frame?.kind === "Status") this.heed(way, frame, address);
+        if (frame?.kind === "Tail") this.stay();
         return frame;
       },
       end: (cause) => {
@@ -171,9 +177,23 @@ export class Exchange<T> {
       if (isDown) this.errors.Home = [new CallFailed(address, "it cannot reach the group's authority")];
       // For a client that can call no address of the authority, the home is still the best place to wait.
       const isConfined = router.directory.usable && !router.authority;
-      if (["CutOff", "Congested"].includes(frame.value.kind) && !isConfined) this.fail(way, this.errors.Home, "CutOff");
+      if (["CutOff", "Congested"].includes(frame.value.kind) && !isConfined) this.goOn(frame.value.kind, address);
+      if (frame.value.kind === "Idle" && this.sentOn?.status === "CutOff") this.stay();
     }
     return router.errands.heed(frame, address);
+  }
+
+  private goOn(status: string, address: string): void {
+    if (this.isAnswered) {
+      this.sentOn = { status, address };
+      this.tell("Home", "SentOn");
+    } else this.fail("Home", this.errors.Home, "CutOff");
+  }
+
+  /** The tail is moving, so a reader who was sent on need not go. */
+  private stay(): void {
+    if (this.sentOn) this.tell("Home", { Heard: 0 });
+    this.sentOn = null;
   }
 
   /** Nothing excuses a spot check, which is how a home that holds commits back is found out. */

@@ -2,6 +2,7 @@
 
 import { concatBytes } from "@noble/hashes/utils.js";
 import { type Call, Crowded, type Lane, type Server, type Transport, TransportClosed } from "../net/transport.js";
+import { Budget } from "../routing/budget.js";
 import type { Outcome } from "../routing/step.js";
 import { crowdOf, markOf } from "../rules/crowd.js";
 import { randomHex } from "../rules/keys.js";
@@ -55,6 +56,10 @@ export class Links {
     this.links.set(name, link);
     return link;
   }
+
+  refillBudgets(): void {
+    for (const link of this.links.values()) link.refillBudget();
+  }
 }
 
 /**
@@ -66,6 +71,9 @@ export class Link {
   /** Drawn for each link, so that a dead replica's callers go to all the others, and not to its neighbour. */
   private readonly order: string[] = [];
   private preferred = 0;
+  private readonly budget: Budget;
+  /** The replicas that have been called, and whose connections have not failed or been closed since. */
+  private readonly dialled = new Set<string>();
 
   /** With `isCrowded`, a home's other users may be calling too, and only silence is a reason to ask a second replica. */
   constructor(
@@ -74,6 +82,7 @@ export class Link {
     readonly addresses: readonly string[],
     private readonly isCrowded = false,
   ) {
+    this.budget = new Budget(isCrowded ? "Spare" : "Sole");
     let number = Math.floor(Math.random() * 0xffff_ffff);
     for (const left = [...addresses]; left.length > 0; ) {
       left.push(...left.splice(0, number % left.length));
@@ -98,11 +107,19 @@ export class Link {
 
   /** Closes the connections that carry no call. */
   disconnect(addresses = this.addresses): void {
-    for (const address of addresses) this.transport.disconnect?.(this.server, address);
+    for (const address of addresses) {
+      this.dialled.delete(address);
+      this.transport.disconnect?.(this.server, address);
+    }
+  }
+
+  /** Forgets what dials have cost, for a user whose own network has changed. */
+  refillBudget(): void {
+    this.budget.refill();
   }
 
   /**
-   * Throws `Unreachable` once every replica has failed. While one stays silent the others are tried again, so the
+   * Throws `Unreachable` once every replica that the budget allows has failed. While one stays silent the others are tried again, so the
    * caller sets the time limit.
    */
   async call(request: Request, options: CallOptions): Promise<Connection> {
@@ -147,7 +164,9 @@ export class Link {
     const failed = new Map<string, CallFailed>();
     for (let silences = 0, rounds = 0; ; ) {
       const order = [...this.order.slice(this.preferred), ...this.order.slice(0, this.preferred)];
-      const address = order.find((it) => !failed.has(it) && ![...running].some(({ address }) => address === it));
+      const unasked = order.filter((it) => !failed.has(it) && ![...running].some(({ address }) => address === it));
+      const dialInMs = this.budget.due - performance.now();
+      const address = unasked.find((it) => dialInMs <= 0 || this.dialled.has(it));
       let newest: Pick<ReplicaCall, "dueAt" | "isLate">;
       if (address !== undefined) {
         // Two silent replicas point to load, which more copies would add to.
@@ -158,14 +177,30 @@ export class Link {
             ? SILENCE_MS
             : waitMs - path.timeoutMs();
         const dueAt = performance.now() + uploadMs(body) + firstMs;
-        const call = new ReplicaCall(path, this.transport, { server, address, lane, body, mark }, options, dueAt);
+        const call = new ReplicaCall(
+          path,
+          this.transport,
+          { server, address, lane, body, mark },
+          options,
+          dueAt,
+          this.budget,
+        );
+        this.payFor(call);
         running.add(call);
         newest = call;
       } else if (running.size > 0) {
         // Those that failed may be in an election, which a silent one has missed.
         failed.clear();
         newest = { dueAt: performance.now() + backoffMs(++rounds, 2 * LIMITS.statusPeriodMs), isLate: false };
-      } else throw new Unreachable([...failed.values()]);
+      } else {
+        // A call makes at least one try, and the next dial only if that is due soon.
+        const isUnheard = [...failed.values()].every((it) => !it.wasHeard);
+        const isWorth = failed.size === 0 || (isUnheard && dialInMs <= LIMITS.statusPeriodMs);
+        if (unasked.length === 0 || !isWorth) throw new Unreachable([...failed.values()]);
+        // Another call may find the server well meanwhile.
+        await sleep(Math.min(Math.ceil(dialInMs), LIMITS.firstStatusMs), signal);
+        continue;
+      }
 
       const late = (signal: AbortSignal) => this.untilSilent(running, () => newest.dueAt, options, signal);
       const done = await race(
@@ -187,6 +222,23 @@ export class Link {
         this.avoid(address);
       }
     }
+  }
+
+  /**
+   * A dial that ends before it could be called silent is refunded, unless the server took it and failed it. Otherwise a
+   * home could use the budget up, by having probes begun and dropped.
+   */
+  private payFor(call: ReplicaCall): void {
+    const [{ address, outcome }, began, isDial] = [call, performance.now(), !this.dialled.has(call.address)];
+    if (isDial) this.budget.spend(began, Math.floor(Math.random() * 65_536));
+    this.dialled.add(address);
+    void outcome.then((it) => {
+      if (!(it instanceof CallFailed)) return;
+      const now = performance.now();
+      if (!call.wasDropped && !isDeclined(it.cause, "Unavailable")) this.dialled.delete(address);
+      const hasFailed = !call.wasDropped && (call.wasTaken || it.wasHeard);
+      if (isDial && !hasFailed && now - began < SILENCE_MS + this.path.timeoutMs()) this.budget.refund(now);
+    });
   }
 
   private untilSilent(running: Set<ReplicaCall>, dueAt: () => number, { lane }: CallOptions, signal: AbortSignal) {

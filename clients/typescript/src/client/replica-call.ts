@@ -1,6 +1,7 @@
 // One call to one replica, and what is known of that replica's path.
 
 import { type Call, framesOf, type Lane, type Stapled, type Transport } from "../net/transport.js";
+import type { Budget } from "../routing/budget.js";
 import { LIMITS } from "../rules/limits.js";
 import { encode } from "../wire/bcs.js";
 import { Frame } from "../wire/frames.js";
@@ -60,6 +61,10 @@ export class ReplicaCall {
   /** Any frame but `Unavailable` is an answer. */
   readonly outcome: Promise<Connection | CallFailed>;
   isLate = false;
+  /** Whether the replica's host has taken a connection for it. */
+  wasTaken = false;
+  /** Whether it was given up before it failed. */
+  wasDropped = false;
   private readonly byteBefore: object | undefined;
 
   /** Its first byte is promised by `dueAt`. */
@@ -69,6 +74,7 @@ export class ReplicaCall {
     call: Omit<Call, "signal">,
     listener: Listener,
     public dueAt: number,
+    private readonly budget: Budget,
   ) {
     const { own } = this;
     this.address = call.address;
@@ -93,6 +99,7 @@ export class ReplicaCall {
     const [{ path, address }, began] = [this, performance.now()];
     const connected = (roundTripMs: number) => {
       path.sample(roundTripMs);
+      this.wasTaken = true;
       // The handshake and the request are still to come.
       this.dueAt = Math.max(this.dueAt, performance.now() + 2 * roundTripMs + LIMITS.firstStatusMs);
     };
@@ -122,16 +129,19 @@ export class ReplicaCall {
         if (!came) throw new Error("the tail fell silent");
         return came.value ?? null;
       };
-      for (;;) {
+      for (let count = 0; ; count++) {
         const { value: first } = await frames.next();
         call.signal.throwIfAborted();
         if (!first) throw new Error("the response had no answer");
         if (first.kind === "Problem" && first.value.kind === "Unavailable") throw errorOf(first.value);
+        // A replica that does not serve says to wait before it says that.
+        if (first.kind !== "Status" || count > 0) this.budget.refill();
         if (first.kind === "Status") statusBytes += 4 + encode(Frame, first).length;
         isAnswered = !isInterim?.(first, address) && first.kind !== "Status";
         if (isAnswered) return { address, first, next };
       }
     } catch (cause) {
+      this.wasDropped = call.signal.aborted;
       this.own.abort();
       return new CallFailed(address, cause, chunks > 0);
     }

@@ -236,6 +236,8 @@ export class Follower {
       spotCheck: () => this.spotChecks.hasten(),
       reconnect: () => {
         this.parts.user.links.transport.forgetConnections?.();
+        this.parts.user.links.refillBudgets();
+        this.parts.user.home?.refillBudget();
         this.round.abort();
       },
       close: () => this.close(),

@@ -167,7 +167,7 @@ export class SpotChecks {
     const held = [...reader.heads.values()].filter(({ stream }) => !isChannel(stream) || channels.includes(stream));
     const answer = requester.ask(checkOf(held, channels), (chain, ask, frame) => verifyCheck(chain, ask, held, frame), {
       signal,
-      kind: "Upkeep",
+      kind: this.looksLive ? "Early" : "Upkeep",
       purpose,
     });
     const outcome = await answer.then(

@@ -25,6 +25,8 @@ export class Request {
   heldAt = Infinity;
   /** The authority is up, and the home is left if it has not answered by then. */
   leaveAt = Infinity;
+  /** The home has sent the tail on, which goes then unless it has moved again. */
+  sentOnAt = Infinity;
   /** The home has said that it cannot answer, so the authority is not what it waits for. */
   isHomeUnwell = false;
   /** The server is silent, and from then on that is acted on. */
@@ -109,7 +111,7 @@ export class Request {
       [this.heldAt, this.grace] = [this.heldAt + this.grace, 0];
     // A home that has held it too long stays in doubt, or a few bytes would end the probe that this began.
     if (this.way === "Direct" || this.heldAt > now) this.heldAt += time;
-    [this.earned, this.silentAt] = [this.earned + time, Infinity];
+    [this.earned, this.silentAt, this.sentOnAt] = [this.earned + time, Infinity, Infinity];
     // A home that holds a request could otherwise end each search with a status.
     this.isLost &&= this.way === "Home";
   }

@@ -35,7 +35,7 @@ export interface Detour {
   /** The home is not gone back to sooner, unless the authority cannot be reached without it. */
   readonly until: number;
   /** A `Delay` is made up for by answering first. In the crowd that a step has begun, each user waits their turn. */
-  readonly cause: "Delay" | "Fault" | Step;
+  readonly cause: "Delay" | "Fault" | "Lie" | Step;
 }
 
 export function detour(step: Step, rest: Span, cause: Detour["cause"]): Detour {
@@ -151,7 +151,8 @@ export class Route {
       this.streak = goesOn ? { count: count + 1, began } : { count: 1, began: step.now };
       if (goesOn && count >= STREAK.free && step.now > began + STREAK.most) rest ??= REST;
     }
-    if (way === "Home" && rest) this.leave(detour(step, rest, failure === "CutOff" ? step : "Fault"));
+    const cause = failure === "Lied" ? "Lie" : "Fault";
+    if (way === "Home" && rest) this.leave(detour(step, rest, failure === "CutOff" ? step : cause));
   }
 
   private leave(detour: Detour): void {
@@ -219,6 +220,8 @@ export class Route {
 
   /** Sends each request that is due the way that it should go now. `away` is the whole client's. */
   send(step: Step, hasHome: boolean, away: Detour | null): void {
+    const sentOn = this.all.reduce((first, { sentOnAt }) => Math.min(first, sentOnAt), Infinity);
+    if (step.hasCome(sentOn) && !this.detour) this.leave(detour(step, REST, step));
     const first = this.all.reduce((first, { leaveAt }) => Math.min(first, leaveAt), Infinity);
     if (step.hasCome(first) && !this.detour) this.leave(detour(step, REST, "Delay"));
     const left = this.detour ?? away;

@@ -58,7 +58,8 @@ export class Router {
     return [...this.routes.values()].some((route) => route.isStuck);
   }
 
-  private begin(step: Step, route: Route, { request, kind, limit }: Extract<Event, { type: "Begin" }>): void {
+  private begin(step: Step, route: Route, event: Extract<Event, { type: "Begin" }>): void {
+    const kind = event.kind === "Early" ? "Upkeep" : event.kind;
     // With nothing under way the home was not checked, so it gets the benefit of the doubt.
     const hasLapsed = (it: Detour | null) => it && kind !== "Reopen" && step.now >= it.until;
     if (hasLapsed(this.away) && [...this.routes.values()].every((it) => it.requests.size === 0)) this.away = null;
@@ -68,7 +69,9 @@ export class Router {
     const isLeaving = this.hasHome && !route.wasDirect && !route.detour;
     if (isLeaving && (kind === "Reopen" || kind === "Upkeep")) route.turn.draw(step);
     const way = this.hasHome && !this.isAway(route) && kind !== "Direct" ? "Home" : "Direct";
-    route.requests.set(request, new Request(step, kind, limit ?? Infinity, way, due));
+    const request = new Request(step, kind, event.limit ?? Infinity, way, due);
+    if (event.kind === "Early" && way === "Home" && route.turn.isFar(step, request)) request.heldAt = Infinity;
+    route.requests.set(event.request, request);
     // The server that is called may be a former authority, and the home may know.
     route.wantsCheck ||= kind !== "Reopen";
   }
@@ -82,6 +85,8 @@ export class Router {
     else if (news === "Silent") {
       request.fallSilent(step);
       if (way === "Home" && route.turn.isFar(step, request)) this.leave(step, step);
+    } else if (news === "SentOn") {
+      if (request.sentOnAt === Infinity) request.sentOnAt = step.after([0, route.turn.extraSpread]);
     } else if (news === "Overloaded") {
       // The home's trunk is open, and has room for orders.
       if (way === "Direct" && this.hasHome && request.kind === "Direct") request.kind = "Plain";
@@ -134,6 +139,7 @@ export class Router {
     } else if (outcome === "Waiting") {
       // An outage of the authority is waited out at the home.
       this.away = this.isAnyStuck ? null : this.away;
+      if (route.isStuck && route.detour?.cause !== "Lie") route.detour = null;
     } else if (this.away) step.decide({ type: "Close", way: "Home" });
   }
 

@@ -4,9 +4,10 @@ export type Way = "Home" | "Direct";
 /**
  * A `Gap` is a page that a session reads by itself. A `Reopen` is a tail's, which nobody waits for. So is `Upkeep`, a
  * spot check or the test of a silent tail, once the home is left. A `Direct` request avoids the home while
- * it can.
+ * it can. `Early` is the more frequent `Upkeep` of a tail that looks live: if a home holds those of a crowd, only a few
+ * go around it.
  */
-export type Kind = "Plain" | "Gap" | "Reopen" | "Upkeep" | "Direct";
+export type Kind = "Plain" | "Gap" | "Reopen" | "Upkeep" | "Early" | "Direct";
 /** `Unreachable`: no replica took a connection. `Crowded`: one turned it away.
  * `Behind`: it lacks part of the chain. `Declined`: its own no. */
 export type Failure =
@@ -14,8 +15,11 @@ export type Failure =
 /** Of a probe, a check or a call to a source. */
 export type Outcome = "Answered" | "Waiting" | "Silent" | "Failed";
 
-/** Of a call. An answered request is an open tail until its `End`. Of a way that it has left, only an answer counts. */
-export type News = "Silent" | { Heard: number } | { Failed: Failure } | "Answered" | "Overloaded";
+/**
+ * Of a call. An answered request is an open tail until its `End`. Of a way that it has left, only an answer counts.
+ * `SentOn`: the home has told an open tail that it is cut off, or that its link is full. `Heard` takes that back.
+ */
+export type News = "Silent" | { Heard: number } | { Failed: Failure } | "Answered" | "Overloaded" | "SentOn";
 
 /** What has happened to one group. It is not located until it has `Moved`. */
 export type Event =

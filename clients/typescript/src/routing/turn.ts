@@ -9,6 +9,7 @@ import { SPREAD, type Step } from "./step.js";
 /** If a tenth of the members read through one home, 5,000 leave it each second. */
 const MEMBERS_PER_MS = 50;
 const SPREAD_MAX = 60_000;
+const SPANS_AT_HOME = 4;
 
 export class Turn {
   private spread = 0;
@@ -17,6 +18,11 @@ export class Turn {
 
   count(members: number): void {
     this.spread = Math.min(Math.floor(members / MEMBERS_PER_MS), SPREAD_MAX);
+  }
+
+  /** How much longer than those of a small group its readers take to leave a home. */
+  get extraSpread(): number {
+    return Math.max(this.spread - SPREAD.tail, 0);
   }
 
   /** Keeps a turn that is drawn already. */
@@ -47,7 +53,11 @@ export class Turn {
   }
 
   toSearch(request: Request): number {
-    return this.due && request.canWait ? this.due.search : 0;
+    if (!this.due) return 0;
+    if (request.canWait) return this.due.search;
+    // Its tail is open, and a home that lives searches for all its readers.
+    const isAtHome = request.kind === "Upkeep" && request.silentAt === Infinity && this.extraSpread > 0;
+    return isAtHome ? this.due.search + SPANS_AT_HOME * this.spread : 0;
   }
 
   /** A search calls several servers, and those are the largest homes. */

@@ -22,6 +22,9 @@ pub(crate) enum Kind {
     Reopen,
     /// A spot check, or the test of a silent tail. Once the home is left, it waits like a `Reopen`.
     Upkeep,
+    /// The `Upkeep` of a tail that looks live, which is more frequent. If a home holds those of a
+    /// crowd, only a few go around it. The others fail, and are followed by an `Upkeep`.
+    Early,
     /// Goes to the authority if that can be reached, because a home's copy may be old.
     Direct,
 }
@@ -76,6 +79,8 @@ pub(crate) enum News {
     Answered,
     /// The home has shown the authority's fresh word that it is overloaded. Or a direct call waits in line.
     Overloaded,
+    /// The home has told an open tail that it is cut off, or that its link is full. `Heard` takes that back.
+    SentOn,
 }
 
 /// What has happened to one group.

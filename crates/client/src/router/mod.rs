@@ -110,6 +110,10 @@ impl Router {
                 match news {
                     News::Failed(failure) => route.fail(step, id, failure),
                     News::Heard(bytes) => request.hear(step.now, bytes),
+                    News::SentOn => {
+                        let turn = step.after((0, route.turn.extra_spread()));
+                        request.sent_on_at.get_or_insert(turn);
+                    }
                     News::Overloaded => {
                         // The home's trunk is open, and has room for orders.
                         if way == Way::Direct && self.has_home && request.kind == Kind::Direct {
@@ -162,7 +166,10 @@ impl Router {
                         }
                     }
                     // An outage of the authority is waited out at the home.
-                    Outcome::Waiting => _ = self.away.take_if(|_| is_any_stuck),
+                    Outcome::Waiting => {
+                        self.away.take_if(|_| is_any_stuck);
+                        route.detour.take_if(|it| route.is_stuck && !it.is_for_lie());
+                    }
                     _ if self.away.is_some() => step.decide(Decision::Close { way: Way::Home }),
                     _ => {}
                 }
@@ -182,6 +189,8 @@ impl Router {
     }
 
     fn begin(&mut self, step: &Step, id: Id, kind: Kind, limit: Option<Ms>) {
+        let (is_early, kind) =
+            (kind == Kind::Early, if kind == Kind::Early { Kind::Upkeep } else { kind });
         // With nothing under way the home was not checked, so it gets the benefit of the doubt.
         let has_lapsed = |detour: &mut Detour| kind != Kind::Reopen && step.now >= detour.until;
         if self.routes.values().all(|route| route.requests.is_empty()) {
@@ -201,7 +210,11 @@ impl Router {
         }
         let is_at_home = self.has_home && self.away.or(route.detour).is_none();
         let way = if is_at_home && kind != Kind::Direct { Way::Home } else { Way::Direct };
-        route.requests.insert(id, Request::new(step, kind, limit, way, due).into());
+        let mut request = Request::new(step, kind, limit, way, due);
+        if is_early && way == Way::Home && route.turn.is_far(step, &request) {
+            request.held_at = None;
+        }
+        route.requests.insert(id, request.into());
         // The server that is called may be a former authority, and the home may know.
         route.wants_check |= kind != Kind::Reopen;
     }

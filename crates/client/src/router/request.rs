@@ -26,6 +26,8 @@ pub(super) struct Request {
     pub leave_at: Option<Ms>,
     /// How long after a probe that is.
     grace: Ms,
+    /// The home has sent the tail on, which goes then unless it has moved again.
+    pub sent_on_at: Option<Ms>,
     /// The home has said that it cannot answer, so the authority is not what it waits for.
     pub is_home_unwell: bool,
     /// The server is silent, and from then on that is acted on.
@@ -56,6 +58,7 @@ impl Request {
             held_at: None,
             leave_at: None,
             grace: 0,
+            sent_on_at: None,
             is_home_unwell: false,
             silent_at: None,
             is_in_line: false,
@@ -128,7 +131,7 @@ impl Request {
     /// Bytes at most double the limit, so that a liar cannot buy time without end. A home that has held
     /// the request too long stays in doubt, or a few bytes would end the probe that this began.
     pub fn hear(&mut self, now: Ms, bytes: u64) {
-        self.silent_at = None;
+        (self.silent_at, self.sent_on_at) = (None, None);
         // A home that holds a request could otherwise end each search with a status.
         self.is_lost &= self.way == Way::Home;
         let time = (bytes / BYTES_PER_MS).min(self.limit.unwrap_or(0) - self.earned);

@@ -15,6 +15,7 @@ pub(super) enum Cause {
     /// It has failed all its users at this moment. The number draws each one's turn.
     Crowd(Ms, u16),
     Fault,
+    Lie,
 }
 
 /// A time away from the home.
@@ -41,6 +42,10 @@ impl Detour {
 
     pub fn is_for_delay(self) -> bool {
         self.cause == Cause::Delay
+    }
+
+    pub fn is_for_lie(self) -> bool {
+        self.cause == Cause::Lie
     }
 
     fn turn_of(&self, kind: Kind) -> Ms {
@@ -198,10 +203,10 @@ impl Route {
             }
         }
         if let (Way::Home, Some(rest)) = (way, rest) {
-            let cause = if failure == Failure::CutOff {
-                Cause::Crowd(step.now, step.random)
-            } else {
-                Cause::Fault
+            let cause = match failure {
+                Failure::CutOff => Cause::Crowd(step.now, step.random),
+                Failure::Lied => Cause::Lie,
+                _ => Cause::Fault,
             };
             self.detour = Some(Detour::new(step, rest, cause));
             self.turn.clear();
@@ -292,6 +297,11 @@ impl Route {
 
     /// Sends each request that is due the way that it should go now. `away` is the whole client's.
     pub fn send(&mut self, step: &mut Step, has_home: bool, away: Option<Detour>) {
+        let first = self.requests.values().filter_map(|request| request.sent_on_at).min();
+        if first.is_some_and(|at| step.has_come(at)) && self.detour.is_none() {
+            self.detour = Some(Detour::new(step, REST, Cause::Crowd(step.now, step.random)));
+            self.turn.clear();
+        }
         let first = self.requests.values().filter_map(|request| request.leave_at).min();
         if first.is_some_and(|at| step.has_come(at)) && self.detour.is_none() {
             self.detour = Some(Detour::new(step, REST, Cause::Delay));

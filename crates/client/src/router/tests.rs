@@ -598,6 +598,103 @@ fn a_home_that_holds_a_spot_check_in_a_crowd(it: &mut Model) {
     assert!(it.sends(Way::Direct)[0] < 15_500);
 }
 
+fn a_user_who_fares_no_better_direct_goes_back_to_wait(it: &mut Model) {
+    it.home = Does::Wait;
+    it.follow(1);
+    it.run(16_000);
+    assert!(is_open_at(it, Way::Direct));
+    it.authority = DEAD;
+    it.tell(1, call(0, Way::Direct, News::Failed(Failure::Unavailable)));
+    keep_reopening(it, 120_000);
+    assert!(it.sends(Way::Direct).iter().all(|at| *at < 24_000), "{:?}", it.sends(Way::Direct));
+    it.authority = Does::Answer;
+    keep_reopening(it, 150_000);
+    assert!(is_open_at(it, Way::Direct));
+}
+
+fn a_liar_is_not_gone_back_to_for_saying_to_wait(it: &mut Model) {
+    (it.home, it.authority) = (Does::Fail(Failure::Lied), Does::Nothing);
+    it.follow(1);
+    it.home = Does::Wait;
+    keep_writing(it, 60_000);
+    assert_eq!(it.sends(Way::Home), [0]);
+}
+
+/// Returns the tail of a group with so many `members`, whose home has just sent it on.
+fn send_on(it: &mut Model, members: u64) -> Id {
+    let tail = it.follow(1);
+    it.tell(1, Event::Counted { members });
+    it.tell(1, call(tail, Way::Home, News::SentOn));
+    tail
+}
+
+fn a_small_groups_tail_that_is_sent_on(it: &mut Model) {
+    send_on(it, 100_000);
+    assert_eq!(times!(it, Decision::Reopen { .. }), [1000]);
+    it.run(2100);
+    assert!(is_open_at(it, Way::Direct));
+}
+
+fn a_crowds_tail_that_is_sent_on_and_moves_again(it: &mut Model) {
+    let tail = send_on(it, 10_000_000);
+    it.tell(1, call(tail, Way::Home, News::Heard(0)));
+    it.run(70_000);
+    assert!(times!(it, Decision::Reopen { .. }).iter().all(|at| *at == 1000));
+}
+
+fn a_crowds_tail_that_is_sent_on_again_and_again(it: &mut Model) {
+    let tail = send_on(it, 10_000_000);
+    it.home = Does::Fail(Failure::CutOff);
+    for _ in 0..10 {
+        it.run(6010);
+        it.tell(1, call(tail, Way::Home, News::SentOn));
+    }
+    assert!(is_open_at(it, Way::Direct));
+}
+
+#[test]
+fn a_large_groups_readers_who_are_sent_on_leave_evenly_within_a_minute() {
+    let mut by_ten_seconds = [0; 7];
+    for seed in 0..600 {
+        let it = &mut Model::new(true, seed);
+        a_crowds_tail_that_is_sent_on_again_and_again(it);
+        by_ten_seconds[it.sends(Way::Direct)[0] as usize / 10_000] += 1;
+    }
+    assert!(by_ten_seconds.iter().all(|count| *count < 150), "{by_ten_seconds:?}");
+}
+
+/// The first check is an early one, and the others come as they do once one has failed.
+fn hold_the_checks_of_a_crowd(it: &mut Model, checks: usize) {
+    it.follow(1);
+    it.tell(1, Event::Counted { members: 10_000_000 });
+    it.home = Does::Wait;
+    for kind in [Kind::Early].into_iter().chain([Kind::Upkeep; 9]).take(checks) {
+        it.begin(1, kind, LIMIT, false);
+        it.run(90_000);
+    }
+}
+
+fn a_home_that_holds_an_early_check_in_a_crowd_and_the_next(it: &mut Model) {
+    hold_the_checks_of_a_crowd(it, 2);
+    assert!(it.sends(Way::Direct)[0] < 105_500);
+}
+
+fn a_crowd_whose_authority_is_gone_searches_late(it: &mut Model) {
+    it.authority = DEAD;
+    hold_the_checks_of_a_crowd(it, 8);
+    assert!((300_000..600_000).contains(&times!(it, Decision::Search { .. })[0]));
+}
+
+#[test]
+fn few_of_a_crowd_whose_early_checks_are_held_call_the_authority() {
+    let has_probed = |seed: &u64| {
+        let it = &mut Model::new(true, *seed);
+        hold_the_checks_of_a_crowd(it, 1);
+        !times!(it, Decision::Probe { .. }).is_empty()
+    };
+    assert!((1..40).contains(&(0..600).filter(has_probed).count()));
+}
+
 #[test]
 fn a_large_groups_readers_leave_a_dead_or_silent_home_evenly_within_a_minute() {
     for does in [DEAD, Does::Nothing] {
@@ -653,6 +750,13 @@ fn each_story_holds_for_any_chances_and_the_vectors_are_up_to_date() {
         a_guest_who_is_turned_out_after_leaving_a_late_home,
         a_reader_in_a_crowd_who_writes,
         a_home_that_holds_a_spot_check_in_a_crowd,
+        a_user_who_fares_no_better_direct_goes_back_to_wait,
+        a_liar_is_not_gone_back_to_for_saying_to_wait,
+        a_small_groups_tail_that_is_sent_on,
+        a_crowds_tail_that_is_sent_on_and_moves_again,
+        a_crowds_tail_that_is_sent_on_again_and_again,
+        a_home_that_holds_an_early_check_in_a_crowd_and_the_next,
+        a_crowd_whose_authority_is_gone_searches_late,
         anything
     ];
     let mut cases = Vec::new();

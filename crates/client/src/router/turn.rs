@@ -10,6 +10,7 @@ use super::step::{Step, TAIL_SPREAD};
 /// If a tenth of the members read through one home, 5,000 leave it each second.
 const MEMBERS_PER_MS: u64 = 50;
 const SPREAD_MAX: Ms = 60_000;
+const SPANS_AT_HOME: Ms = 4;
 
 #[derive(Default)]
 pub(super) struct Turn {
@@ -21,6 +22,11 @@ pub(super) struct Turn {
 impl Turn {
     pub fn count(&mut self, members: u64) {
         self.spread = (members / MEMBERS_PER_MS).min(SPREAD_MAX);
+    }
+
+    /// How much longer than those of a small group its readers take to leave a home.
+    pub fn extra_spread(&self) -> Ms {
+        self.spread.saturating_sub(TAIL_SPREAD)
     }
 
     /// Keeps a turn that is drawn already.
@@ -57,6 +63,17 @@ impl Turn {
     }
 
     pub fn to_search(&self, request: &Request) -> Ms {
-        self.due.filter(|_| request.can_wait()).map_or(0, |due| due.1)
+        match self.due {
+            Some(due) if request.can_wait() => due.1,
+            // Its tail is open, and a home that lives searches for all its readers.
+            Some(due)
+                if request.kind == Kind::Upkeep
+                    && request.silent_at.is_none()
+                    && self.extra_spread() > 0 =>
+            {
+                due.1 + SPANS_AT_HOME * self.spread
+            }
+            _ => 0,
+        }
     }
 }

@@ -59,9 +59,8 @@ impl Shown {
         group: Group,
         (held, channels): (Vec<Head>, Vec<StreamId>),
         before: Vec<Head>,
-        is_first: bool,
+        routing: Routing,
     ) -> Result<Self, Error> {
-        let routing = Routing::Check { is_first };
         let check = Operation::Check { held: Operation::digest_of(&held), channels };
         let mut query = Query::new(check, routing, move |verifier, ask, signed| {
             verifier.check(ask, &held, signed)
@@ -178,9 +177,10 @@ impl SpotChecks {
         let channels = Vec::from_iter(modes.channels.iter().map(|(channel, _)| *channel));
         let mut held = Vec::from_iter(group.reader().heads.proven.values().map(|it| it.head));
         held.retain(|it| !it.stream.is_channel() || channels.binary_search(&it.stream).is_ok());
+        let routing =
+            Routing::Check { is_first: self.lapse.is_some(), looks_live: self.looks_live };
         let (check, outcome) =
-            Shown::ask(group.clone(), (held, channels), before, self.lapse.is_some())
-                .remote_handle();
+            Shown::ask(group.clone(), (held, channels), before, routing).remote_handle();
         tokio::spawn(check);
         self.under_way.truncate(1);
         self.under_way.push((Instant::now(), outcome));

@@ -1,6 +1,7 @@
 //! The client against real servers, in memory and on a clock that skips waits.
 
 mod cursors;
+mod dials;
 mod federation;
 mod forks;
 mod governing;

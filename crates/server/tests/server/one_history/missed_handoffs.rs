@@ -177,7 +177,7 @@ fn a_silent_hint_costs_one_second_once() {
 }
 
 #[test]
-fn a_hint_that_takes_no_connection_costs_under_half_a_second() {
+fn a_hint_that_takes_no_connection_is_given_its_whole_second() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
         let (member, dark) = (scene.member().await, scene.home("dark").await);
@@ -186,7 +186,7 @@ fn a_hint_that_takes_no_connection_costs_under_half_a_second() {
         member.group.add_hint(dark.hint());
         let began = Instant::now();
         member.group.snapshot().await.unwrap();
-        assert!((ms(400)..ms(500)).contains(&began.elapsed()), "{:?}", began.elapsed());
+        assert!((ms(1000)..ms(1100)).contains(&began.elapsed()), "{:?}", began.elapsed());
         assert_eq!(Vec::from_iter(member.group.silences().into_keys()), [dark.hint().server]);
     });
 }
