@@ -63,6 +63,26 @@ test("an open session delivers again what another call has given up", limit, asy
   assert.equal(await nextPosition(), former.position);
 });
 
+test("what a false jump has passed over is delivered, and no store brings it back", limit, async ({ signal }) => {
+  const { group, former, client } = await handedOff("Jumped", signal);
+  const jumps = [{ index: former.position as bigint, position: 1n << 30n }];
+  const next = (1n << 30n) + 2n;
+  const fooled = writeSaved({
+    ...readSaved(group.save()),
+    heads: [],
+    receipts: [falsified({ ...former, position: former.position + 1n })],
+    cursors: [[group.id, { commits: next, messages: next }]],
+    losses: { numberings: [[group.id, { losses: [], base: 0n, jumps }]], aside: [] },
+  });
+  const duped = client.restore(fooled);
+  await assert.rejects(duped.snapshot(), Forked);
+  assert.equal(readSaved(duped.save()).cursors[0]?.[1].commits, former.position, "K2220");
+  await duped.snapshot();
+  const { losses } = (duped as unknown as { parts: GroupParts }).parts.requester;
+  losses.merge(null, readSaved(fooled).losses);
+  assert.deepEqual(losses.saved().numberings, []);
+});
+
 test("a seal that is set on another tree shows nothing against its signer", limit, async ({ signal }) => {
   const { group, former } = await handedOff("Rebuilt", signal);
   const readAt = (start: bigint) => group.read(group.id, { kind: "From", start, count: 1 });

@@ -70,6 +70,12 @@ impl Numbering {
             && self.jumps.starts_with(&earlier.jumps)
     }
 
+    /// Without the jumps that it has made since its last loss, from `index` on.
+    pub fn before(&self, Index(index): Index) -> Self {
+        let kept = self.jumps.iter().filter(|it| it.index < index || it.position < self.base);
+        Self { jumps: kept.copied().collect(), ..self.clone() }
+    }
+
     /// Whether a stream of `size` commits can have it.
     pub fn fits(&self, size: u64) -> bool {
         let bases = self.losses.iter().copied().map(base_of).chain([self.base]);

@@ -49,6 +49,8 @@ export function crossesLoss(old: Chain, next: Chain): boolean {
 export class Losses {
   /** As each stream's last snapshot or tail had it, unless that is plain. */
   private readonly numberings = new Map<Hash, Numbering>();
+  /** The jumps that were found false in this run, by stream and position, each with the true position there. */
+  private readonly undone = new Map<`${Hash} ${Position}`, Position>();
   /** The hash of the settings from which each was last taken in this run. */
   readonly numbered = new Map<Hash, Hash>();
   /**
@@ -109,7 +111,16 @@ export class Losses {
     const old = this.numbering(stream);
     if (!next.isPlain) this.numberings.set(stream, next);
     else this.numberings.delete(stream);
-    return next.broughtBack(old);
+    const undone = old.continues(next) ? old.jumps[next.jumps.length] : undefined;
+    if (!undone) return next.broughtBack(old);
+    this.undone.set(`${stream} ${undone.position}`, next.position(undone.index));
+    return next.position(undone.index);
+  }
+
+  /** Drops what a false history has said of the positions from `index` on. Gives the position of that index. */
+  giveUp(stream: Hash, index: Index): Position {
+    this.renumber(stream, this.numbering(stream).before(index));
+    return this.numbering(stream).position(index);
   }
 
   saved(): SavedLosses {
@@ -123,6 +134,12 @@ export class Losses {
     const present = chain && firstPosition(chain.current);
     for (const stream of new Set([...saved.keys(), ...this.numberings.keys()])) {
       const [ours, theirs] = [this.numbering(stream), saved.get(stream) ?? Numbering.PLAIN];
+      const later = theirs.continues(ours) ? theirs.jumps[ours.jumps.length] : undefined;
+      const back = later && this.undone.get(`${stream} ${later.position}`);
+      if (back !== undefined) {
+        rewinds.theirs.set(stream, back);
+        continue;
+      }
       const isNews =
         theirs.continues(ours) || (ours.base !== present && (theirs.base === present || theirs.base > ours.base));
       const position = isNews ? this.renumber(stream, theirs) : ours.broughtBack(theirs);

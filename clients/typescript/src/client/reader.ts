@@ -567,7 +567,7 @@ export class GroupReader {
     if (this.heads.get(stream)?.tenure === tenure) this.heads.delete(stream);
     this.requester.ledger.forget(stream, tenure);
     if (shown) this.hold(shown);
-    this.cursors.rewind(stream, this.requester.losses.numbering(stream).position(position));
+    this.cursors.rewind(stream, this.requester.losses.giveUp(stream, position));
     this.rewinds++;
   }
 

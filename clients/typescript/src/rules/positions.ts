@@ -108,6 +108,12 @@ export class Numbering {
     );
   }
 
+  /** Without the jumps that it has made since its last loss, from `index` on. */
+  before(index: Index): Numbering {
+    const kept = this.jumps.filter((it) => it.index < index || it.position < this.base);
+    return new Numbering(this.losses, this.base, kept);
+  }
+
   /** Ascending. The last has no end. */
   private runs(): Run[] {
     const { losses, jumps } = this;

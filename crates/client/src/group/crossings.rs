@@ -38,11 +38,10 @@ impl Reader {
         if old.parting(new).is_none_or(|it| old.continues(new) && it >= stream.indexes().end) {
             return;
         }
-        match new.is_plain() {
-            true => self.losses.numberings.remove(&id),
-            false => self.losses.numberings.insert(id, new.clone()),
-        };
-        if let Some(position) = new.brought_back(&old) {
+        self.losses.renumber(id, new.clone());
+        // A jump that the stream has gone past without making it was of a false history.
+        let undone = old.parting(new).filter(|_| old.continues(new)).map(|it| new.position(it));
+        if let Some(position) = undone.or_else(|| new.brought_back(&old)) {
             self.deliver_again(id, position);
         }
     }

@@ -61,7 +61,10 @@ impl Reader {
     /// Drops the heads of `stream` that `tenure` signed, and has it delivered again from `index`.
     pub fn rewind(&mut self, stream: StreamId, tenure: u32, index: u64) {
         self.heads.forget_tenure(stream, tenure);
-        self.deliver_again(stream, self.losses.numbering(stream).position(Index(index)));
+        // Its jumps are no truer than its commits.
+        let numbering = self.losses.numbering(stream).before(Index(index));
+        self.deliver_again(stream, numbering.position(Index(index)));
+        self.losses.renumber(stream, numbering);
     }
 
     pub fn deliver_again(&mut self, stream: StreamId, position: u64) {

@@ -47,6 +47,13 @@ impl Losses {
         self.numberings.get(&stream).cloned().unwrap_or_default()
     }
 
+    pub fn renumber(&mut self, stream: StreamId, new: Numbering) {
+        match new.is_plain() {
+            true => self.numberings.remove(&stream),
+            false => self.numberings.insert(stream, new),
+        };
+    }
+
     /// Those that are known. There may be later ones.
     pub fn jumps(&self, stream: StreamId) -> &Jumps {
         self.numberings.get(&stream).map_or(Jumps::NONE, Numbering::jumps)
@@ -92,7 +99,7 @@ impl Losses {
         for (&id, theirs) in &other.numberings {
             let ours = self.numbering(id);
             let is_latest = chain.is_some_and(|it| ours.is_under(it.current()));
-            if theirs.continues(&ours) || !is_latest && *theirs != base.numbering(id) {
+            if *theirs != base.numbering(id) && (theirs.continues(&ours) || !is_latest) {
                 self.numberings.insert(id, theirs.clone());
             }
         }

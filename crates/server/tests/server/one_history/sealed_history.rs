@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use guildhall_client::{Cursor, Error, Options, Session, View};
+use guildhall_client::{Cursor, Error, Event, Group, GroupState, Options, Session, View};
 use guildhall_protocol::verify::{Commit, Lie};
 use guildhall_protocol::{
     Class, Entry, Frame, Hash, HeadProof, Inclusion, Opening, Operation, Policy, Problem, Slot,
@@ -266,5 +266,88 @@ fn a_session_follows_a_rewind_that_another_call_has_made() {
         assert_eq!(member.group.cursor(scene.stream), Some(Cursor::at(first)));
         let events = catch_up(&mut session).await;
         assert_eq!(positions(&delivered(&events, scene.stream)), span(first..=last));
+    });
+}
+
+/// The positions that one session delivers.
+async fn read_on(group: &Group) -> Result<Vec<u64>, Error> {
+    let mut session = group.resume(&View { tail: None, ..View::default() }).await?;
+    let mut positions = Vec::new();
+    while let Some(event) = session.next().await? {
+        if let Event::Commits { commits, .. } = event {
+            positions.extend(commits.iter().map(Commit::position));
+        }
+    }
+    Ok(positions)
+}
+
+/// A member reads `false_ones` from a former authority, whose copy lacks `true_ones` before the seal, and
+/// is then told of the fork. Gives the successor, the member's state before that, and the positions that they lack.
+async fn fooled(
+    scene: &Scene,
+    member: &Group,
+    (true_ones, false_ones): (usize, usize),
+    jumps: bool,
+) -> (Site, GroupState, Vec<u64>) {
+    scene.first.settle().await;
+    let (before, shared) = (scene.first.back_up(), history(&scene.owner, scene.stream).await.len());
+    for _ in 0..true_ones {
+        scene.say("true").await;
+    }
+    let second = scene.hand_off("second").await;
+    scene.say("true").await;
+    let due = history(&scene.owner, scene.stream).await.split_off(shared);
+    second.crash_all();
+    if jumps {
+        scene.first.restore(&before).await;
+        scene.first.settle().await;
+        scene.first.server(0).confirm_silence().await.unwrap();
+    } else {
+        scene.first.restore_as_liar(&before).await;
+    }
+    let other = scene.device(&key_of("owner"), Options::default()).group;
+    for _ in 0..false_ones {
+        let position = other.send_text(scene.stream, "false").await.unwrap().position();
+        assert_eq!(position > 1 << 20, jumps);
+    }
+    read_on(member).await.unwrap();
+    let state = member.state();
+    scene.first.crash_all();
+    second.start_all().await;
+    member.add_hint(second.hint());
+    read_on(member).await.unwrap_err();
+    (second, state, due.iter().map(Commit::position).collect())
+}
+
+#[test]
+fn a_member_who_was_shown_a_false_jump_is_given_every_true_commit_from_there() {
+    for counts in [(0, 3), (4, 2)] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let member = scene.member().await;
+            let (second, stored, due) = fooled(&scene, &member.group, counts, true).await;
+            assert!(read_on(&member.group).await.unwrap().starts_with(&due), "K2220");
+            assert_eq!(member.group.rewinds().into_iter().min(), Some((scene.stream, due[0])));
+            let mut merged = member.group.state();
+            merged.merge_since(&stored, stored.clone());
+            let again = member.group.client().restore(merged);
+            second.crash_all();
+            second.start_all().await;
+            scene.say("after a true jump").await;
+            again.snapshot().await.unwrap();
+            assert_eq!(again.rewinds(), [], "the false jump has come back from the store");
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "K2221: a true commit is not delivered")]
+fn a_member_who_was_shown_false_commits_is_given_every_true_one_in_their_places() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let member = scene.member().await;
+        let (_second, _, due) = fooled(&scene, &member.group, (4, 3), false).await;
+        let read = read_on(&member.group).await.unwrap();
+        assert!(read.starts_with(&due), "K2221: a true commit is not delivered");
     });
 }
