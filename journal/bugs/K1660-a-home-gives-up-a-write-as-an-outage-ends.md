@@ -1,6 +1,6 @@
 # A home gives up a write as an outage ends
 
-**Fixed.** It had three causes. It now and then failed "a tail stays open through an outage" in `clients/typescript/test/homes.test.ts`. That test is right, and unchanged.
+**Fixed, but for [very slow disks](#what-is-left).** It had three causes. It now and then failed "a tail stays open through an outage" in `clients/typescript/test/homes.test.ts`. That test is right, and unchanged.
 It failed once more at a load of 160, within minutes of the fix, in a build that may not have had it. The table below was not taken again.
 
 **What happens.** All three replicas of the authority are paused with a write under way, and resume at different moments. Within
@@ -32,3 +32,14 @@ So the home sent the write to three replicas whose log for that group was still 
 To wait whenever another log serves would hold each request of a log that is stuck at one replica. To answer pings only once all logs serve would let one stuck log take the server out.
 
 **Test.** `a_held_write_is_not_refused_although_the_logs_come_back_one_by_one`, with four logs and disks that take up to 40 ms. It failed for 22 seeds of 160, and for none with the wait. With quick disks it failed for none of 12.
+
+## What is left
+
+| Disks take up to | Seeds in which the write is sent again, on simulated time |
+|---|---|
+| 150 or 400 ms | 0 of 20, with four logs |
+| 900 ms | 1 of 10 with four logs, and 2 of 16 with eight |
+| 1,400 ms | 2 of 16, with eight |
+
+The client sent each of those 9 or 10 times, and all 32 writes with eight logs got their receipts. The frames were not traced: the likely cause is a log that returns over a second after the others.
+A longer wait would also hold joins at a replica that has just restarted, which another could serve, so it was left. The expected failure is `…_slow_disks_keep_the_logs_seconds_apart`.

@@ -1,6 +1,6 @@
 # K60: An order to hand off never ends
 
-**Later: the next authority tells an abandoned target. Against a source and a target that both lie, there is no fix.** See [the last section](#no-last-word-helps).
+**A stated limit. Later: the next authority tells an abandoned target. Against a source and a target that both lie, there is no fix.** See [the last section](#no-last-word-helps).
 
 **Fixed as far as anyone who knows better is heard. The rest is a [stated limit](../../docs/promises.md#nobody-who-knows-better-is-heard)**, with its tests in `crates/server/tests/server/unheard.rs`.
 A target now asks the homes again before an activation that comes over 10 s after its promise, or after a restart. Each replica notes in memory when it saw the promise, so no stored record changed, and an ordinary
@@ -144,3 +144,5 @@ For a second reader. The claim is that no design keeps an absent member off a br
 4. They now show the member the bytes of the honest world.
 
 A further signature only moves step 2, and renames step 3 from an abort to a declared loss. The member is on the same false branch, which is the stated limit of a client that hears from nobody who knows better. The honest half, a source that goes back, is closed by a witness, or is the third limit.
+
+**A second reader, a model, [did not refute this](../runs/a-newcomers-trials.md).** So it is a [stated limit](../../docs/promises.md#nobody-who-knows-better-is-heard). Its test is kept as it was, marked to fail.

@@ -202,3 +202,5 @@ The expected failure is now a plain test.
 | The member's entry says that it came with a card | It works for clients that store their home's card, which none does. It needs a field in the entry, a card in each direct join, and an answer that gives the card out. |
 
 No design covers a home that has moved since. The source commits the later card, so nobody else can show that it had one, and it can keep the earlier.
+
+It needs no break either: an entry's annex can grow, so a later release can have a member sign that their entry came with a card. For a home that has not moved it stays a price, and open.

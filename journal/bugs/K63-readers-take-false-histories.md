@@ -156,3 +156,9 @@ The tests are `a_reader_who_has_seen_a_demotion_knows_it_after_a_restart`, and i
 
 A gap still ends what is known, since it may hold a new promotion. A reader who reads the gap to find out is no reader who skips.
 To have the warrant show the *latest* promotion, and compare its deadline with the demotion's time, was weighed on paper. It cannot tell the two apart within 300 s, and readers of messages never see a demotion. It was not built.
+
+## What is a limit, and what stays open
+
+A further reader, a model, tried a chain of the owner's grants, rights with a term, and a class on each slot. None helps a reader who skips the demotion, so for formats of hashes and signatures that is a [stated limit](../../docs/promises.md#liars).
+
+Two prices stay open, each with an expected failure in `whole/false_histories.rs`: an entry that stands twice, far apart, and a reader who has read the demotion and then met a gap.

@@ -146,3 +146,5 @@ Every design only changes the number. Between two words of the authority, an idl
 The promise states that time, and no answer within it is false: each commit that is shown is true, and in order. An application can shorten it with `spot_check_after`. The pushed MAC would make 15 s cheaper, and is work on cost.
 
 **A second reader, a model:** that holds only for *some* time. The 40 s are a price, which the pushed MAC would lower, so the bug stays open.
+
+**Weighed once more for 0.7.0, and not built.** Spot checks are already a large part of what opening night asks of its authority, so three times as many are out. The pushed MAC is a frame for each reader every 5 s, on links that this night already fills. It can come later as a frame that a reader may skip, with no break.

@@ -59,6 +59,7 @@ fn a_target_that_nobody_tells_of_the_next_handoff_keeps_its_promise_an_hour_late
     });
 }
 
+/// A stated limit.
 #[test]
 #[should_panic(expected = "K60: the member is on the false branch")]
 fn an_absent_member_takes_no_branch_that_a_source_and_a_target_sign_from_a_failed_order() {

@@ -215,6 +215,18 @@ fn a_reader_who_has_seen_a_demotion_knows_it_after_a_restart() {
 }
 
 #[test]
+#[should_panic(expected = "K63: the purge is taken after a gap")]
+fn a_reader_who_has_seen_a_demotion_knows_it_after_a_gap() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (device, start) = censored_by_a_deposed_moderator(&scene).await;
+        let read = |start| device.read(scene.stream, Window::From { start, count: 1 });
+        read(start - 1).await.unwrap();
+        assert!(read(start + 1).await.is_err(), "K63: the purge is taken after a gap");
+    });
+}
+
+#[test]
 fn an_entry_that_stands_twice_in_a_page_or_in_two_is_a_lie() {
     for (direction, slots) in
         [(Direction::Forwards, 4096), (Direction::Forwards, 1), (Direction::Backwards, 1)]
