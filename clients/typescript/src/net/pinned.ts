@@ -19,6 +19,10 @@ const PING_LIMIT_MS = 5000;
 const WINDOW_BYTES = 1 << 20;
 /** No server allows fewer on one connection. Past its limit, a call would wait until a tail had ended. */
 const CALLS_MAX = 100;
+/** On connections that a server ends before it has seen the call, as it does after a burst. */
+const TRIES_MAX = 3;
+
+class Unsent extends Error {}
 
 interface Connection {
   readonly ready: Promise<http2.ClientHttp2Session>;
@@ -51,13 +55,16 @@ export class PinnedTransport implements Transport {
   }
 
   async *call(call: Call): AsyncIterable<Uint8Array> {
-    call.signal.throwIfAborted();
-    const connection = this.connection(call);
-    try {
-      yield* this.callOn(connection, call);
-    } catch (error) {
-      const { reason } = connection.closing.signal;
-      throw reason instanceof TransportClosed ? reason : error;
+    for (let tries = 1; ; tries++) {
+      call.signal.throwIfAborted();
+      const connection = this.connection(call);
+      try {
+        return yield* this.callOn(connection, call);
+      } catch (error) {
+        const { reason } = connection.closing.signal;
+        if (reason instanceof TransportClosed) throw reason;
+        if (!(error instanceof Unsent) || tries === TRIES_MAX) throw error;
+      }
     }
   }
 
@@ -69,6 +76,7 @@ export class PinnedTransport implements Transport {
     connection.calls++;
     const session = await connection.ready;
     call.signal.throwIfAborted();
+    if (session.closed) throw new Unsent("the connection is closing");
     const stream = session.request({ ":method": "POST", ":path": CALL_PATH });
     let status: number | undefined;
     let ended = false;
@@ -93,9 +101,14 @@ export class PinnedTransport implements Transport {
     // The loop below throws errors. One that comes after it, as a late cancel's does, must not end the process.
     stream.on("error", ignore);
     stream.end(call.body);
-    for await (const chunk of stream) {
-      if (status !== 200) break;
-      yield chunk;
+    try {
+      for await (const chunk of stream) {
+        if (status !== 200) break;
+        yield chunk;
+      }
+    } catch (error) {
+      const isRefused = !status && stream.rstCode === http2.constants.NGHTTP2_REFUSED_STREAM;
+      throw isRefused ? new Unsent("the server refused the call") : error;
     }
     if (status !== 200) throw new Error(status ? `HTTP status ${status}` : "the connection broke");
   }
@@ -186,11 +199,14 @@ function probe(connection: Connection, session: http2.ClientHttp2Session): void 
   if (connection.probing || session.destroyed || session.closed) return;
   connection.probing = true;
   // The answer may be queued behind another call's reply on a slow link.
-  const read = session.socket.bytesRead;
-  const timer = setTimeout(
-    () => session.destroyed || session.socket.bytesRead > read || session.destroy(),
-    PING_LIMIT_MS,
-  ).unref();
+  let read = session.socket.bytesRead;
+  const timer = setTimeout(() => {
+    if (session.destroyed) return;
+    const before = read;
+    read = session.socket.bytesRead;
+    if (read > before) timer.refresh();
+    else session.destroy();
+  }, PING_LIMIT_MS).unref();
   session.ping(() => {
     clearTimeout(timer);
     connection.probing = false;

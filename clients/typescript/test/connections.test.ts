@@ -1,0 +1,63 @@
+// Connections of the Node transport that end under their calls, against a real server.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { type AddressInfo, connect, createServer, type Socket } from "node:net";
+import { test } from "node:test";
+import { Link } from "../src/client/link.js";
+import { parseHint } from "../src/index.js";
+import { PinnedTransport } from "../src/net/pinned.js";
+import { cluster } from "./running.js";
+
+const limit = { timeout: 120_000 };
+const ATTEST = { kind: "Attest", value: "00".repeat(16) } as const;
+
+function hearth() {
+  const { server, addresses } = parseHint(cluster.hearth);
+  return { server, address: addresses[0] as string };
+}
+
+test("a connection that dies just after one more reply is given up", limit, async (context) => {
+  const [{ server, address }, transport] = [hearth(), new PinnedTransport()];
+  const far = connect(Number(address.split(":")[1]), address.split(":")[0]).on("error", () => {});
+  const relay = createServer().listen(0, "127.0.0.1");
+  context.after(() => [transport.close(), far.destroy(), relay.close()]);
+  await once(relay, "listening");
+  const link = new Link(transport, server, [`127.0.0.1:${(relay.address() as AddressInfo).port}`]);
+  const first = link.call(ATTEST, { signal: context.signal });
+  const [near] = (await once(relay, "connection")) as [Socket];
+  near
+    .on("error", () => {})
+    .pipe(far)
+    .pipe(near);
+  await (await first).next(
+    60_000,
+    () => new Promise(() => {}),
+    () => new Promise(() => {}),
+  );
+
+  // The next reply is held until its call has been given up, and nothing passes after it.
+  const given = new AbortController();
+  const second = assert.rejects(link.call(ATTEST, { signal: given.signal }));
+  const [held] = await once(far.unpipe(near).resume(), "data");
+  near.unpipe(far).resume();
+  given.abort();
+  await second;
+  await once(near, "data");
+  near.write(held);
+  await once(near, "close", { signal: context.signal });
+});
+
+test("a server that renews a busy connection fails none of its calls", limit, async (context) => {
+  const [{ server, address }, transport] = [hearth(), new PinnedTransport()];
+  context.after(() => transport.close());
+  const link = new Link(transport, server, [address]);
+  const callOften = async () => {
+    for (let count = 0; count < 60; count++) {
+      const own = new AbortController();
+      await link.call(ATTEST, { signal: own.signal });
+      own.abort();
+    }
+  };
+  await Promise.all(Array.from({ length: 64 }, callOften));
+});
