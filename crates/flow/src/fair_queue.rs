@@ -66,8 +66,10 @@ impl<K: Ord + Clone, T> FairQueue<K, T> {
     /// About how many of the jobs that wait would go before a new one of `flow`.
     pub fn ahead_of(&mut self, flow: &Flow<K>) -> usize {
         let (in_class, in_flow) = self.waiting(flow);
-        let flows = self.classes.get(&flow.class.0).map_or(0, |class| class.flows.len());
-        let own = in_class.min((in_flow + 1) * flows);
+        let rivals =
+            self.classes.get(&flow.class.0).map_or(0, |it| it.flows.weight_beside(&flow.key));
+        let rivals = (in_flow as u64 + 1) * rivals / u64::from(flow.weight.max(1));
+        let own = in_class.min(in_flow.saturating_add(rivals.try_into().unwrap_or(usize::MAX)));
         let others = self.classes.iter().filter(|(number, ..)| **number != flow.class.0);
         let passing = |(_, weight, class): (_, u32, &Class<K, T>)| {
             class.waiting.min(own * weight as usize / flow.class.1 as usize)
@@ -162,5 +164,17 @@ mod tests {
             queue((0..1000).map(|job| (Flow::of(key_of(job)), 1, ()))).ahead_of(&Flow::of(5000))
         };
         assert_eq!([ahead(|job| job), ahead(|_| 0)], [1000, 1]);
+    }
+
+    /// K2184: a large home was refused as if it had no more turns than each of a thousand small ones.
+    #[test]
+    fn a_heavy_key_is_told_the_wait_that_it_will_have() {
+        let large = Flow { weight: 1000, ..Flow::of(0) };
+        let small = (0..4000).map(|job| (Flow::of(1 + job % 1000), 1, false));
+        let mut queue = queue(small.chain((0..2000).map(|_| (large, 1, false))));
+        let foreseen = queue.ahead_of(&large);
+        queue.push(&large, 1, true);
+        let ahead = std::iter::from_fn(|| queue.pop()).position(|(_, is_it)| is_it).unwrap();
+        assert!(foreseen.abs_diff(ahead) < 10, "{foreseen} for {ahead}");
     }
 }

@@ -14,6 +14,8 @@ pub(crate) struct Rota<K, V> {
     arrivals: i64,
     order: BTreeMap<Due, K>,
     members: BTreeMap<K, Member<V>>,
+    /// Of all members.
+    weight: u64,
 }
 
 /// A virtual time, and a serial number that breaks ties.
@@ -28,7 +30,7 @@ struct Member<V> {
 
 impl<K, V> Default for Rota<K, V> {
     fn default() -> Self {
-        Self { now: 0, arrivals: 0, order: BTreeMap::new(), members: BTreeMap::new() }
+        Self { now: 0, arrivals: 0, order: BTreeMap::new(), members: BTreeMap::new(), weight: 0 }
     }
 }
 
@@ -41,8 +43,9 @@ impl<K: Ord + Clone, V: Default> Rota<K, V> {
         self.members.get_mut(key).map(|member| &mut member.value)
     }
 
-    pub fn len(&self) -> usize {
-        self.members.len()
+    /// Of all keys but `key`.
+    pub fn weight_beside(&self, key: &K) -> u64 {
+        self.weight - self.members.get(key).map_or(0, |member| member.weight.into())
     }
 
     /// Each key with its weight and value.
@@ -57,8 +60,9 @@ impl<K: Ord + Clone, V: Default> Rota<K, V> {
             self.arrivals += 1;
             let due = (self.now + STRIDE / u128::from(weight), self.arrivals);
             self.order.insert(due, key.clone());
-            Member { due, weight, value: V::default() }
+            Member { due, weight: 0, value: V::default() }
         });
+        self.weight = self.weight + u64::from(weight) - u64::from(member.weight);
         member.weight = weight;
         &mut member.value
     }
@@ -79,6 +83,9 @@ impl<K: Ord + Clone, V: Default> Rota<K, V> {
     }
 
     pub fn remove(&mut self, key: &K) {
-        self.members.remove(key).inspect(|member| drop(self.order.remove(&member.due)));
+        if let Some(member) = self.members.remove(key) {
+            self.order.remove(&member.due);
+            self.weight -= u64::from(member.weight);
+        }
     }
 }
