@@ -25,6 +25,7 @@ use crate::demand::Load;
 use crate::dial::Dial;
 use crate::gather::{EarlyStripes, Gathering};
 use crate::link::{Dialler, Kind, Link};
+use crate::link_table::LinkTable;
 use crate::path::Path;
 use crate::pieces::{BACKLOG, PIECES};
 use crate::{Identity, Resolver, path, unattended};
@@ -140,11 +141,11 @@ impl Net for HttpNet {
     }
 
     fn forget_connections(&self) {
-        self.0.links.lock().clear();
+        *self.0.links.lock() = LinkTable::default();
     }
 
     fn close(&self, address: &str) {
-        self.0.links.lock().retain(|target, _| *target.address != *address);
+        self.0.links.lock().close(address);
     }
 
     fn progress(&self, address: &str) -> u64 {
@@ -157,9 +158,12 @@ impl Net for HttpNet {
     }
 
     fn stage(&self, address: &str, lane: Lane) -> Option<watch::Receiver<Stage>> {
-        let links = self.0.links.lock();
-        let mut own = links.iter().filter(|(it, _)| it.lane == lane && *it.address == *address);
-        own.find_map(|(_, (link, _))| link.stage())
+        self.0
+            .links
+            .lock()
+            .to(address)
+            .filter(|it| it.target.lane == lane)
+            .find_map(|it| it.stage())
     }
 
     fn links_max(&self) -> usize {
@@ -202,8 +206,7 @@ impl Net for HttpNet {
 
 struct Links {
     dialler: Arc<Dialler>,
-    /// Each with the time of its last call.
-    links: Mutex<HashMap<Target, (Arc<Link>, Instant)>>,
+    links: Mutex<LinkTable>,
     /// By address. They outlast connections, so that the next try is as patient as the last.
     paths: Mutex<HashMap<Arc<str>, Path>>,
 }
@@ -311,9 +314,8 @@ impl Links {
 
     fn load_of(&self, address: &str) -> Load {
         let links = self.links.lock();
-        let own =
-            links.iter().filter(|(it, _)| *it.address == *address && it.lane != Lane::History);
-        let loads = own.map(|(_, (link, _))| link.load());
+        let loads =
+            links.to(address).filter(|it| it.target.lane != Lane::History).map(|it| it.load());
         loads.fold(Load::default(), |sum, load| Load {
             bytes: [0, 1].map(|kind| sum.bytes[kind] + load.bytes[kind]),
             wide: sum.wide + load.wide,
@@ -322,20 +324,15 @@ impl Links {
 
     fn link(&self, target: &Target) -> Result<Arc<Link>, NetError> {
         let mut links = self.links.lock();
-        if let Some((link, used)) = links.get_mut(target) {
-            *used = Instant::now();
-            return Ok(link.clone());
+        if let Some(link) = links.use_link(target) {
+            return Ok(link);
         }
-        if links.len() >= self.dialler.options.connections_max {
-            let unused = links.iter().filter(|(_, (link, _))| link.is_unused());
-            match unused.min_by_key(|(_, (_, used))| *used).map(|(target, _)| target.clone()) {
-                Some(oldest) => drop(links.remove(&oldest)),
-                None if target.is_replica => {}
-                None => return Err(NetError::Unreachable("too many open connections".into())),
-            }
+        let has_room = links.count() < self.dialler.options.connections_max || links.make_room();
+        if !has_room && !target.is_replica {
+            return Err(NetError::Unreachable("too many open connections".into()));
         }
         let link = Link::new(self.dialler.clone(), target.clone(), self.path(target));
-        links.insert(target.clone(), (link.clone(), Instant::now()));
+        links.add(link.clone());
         Ok(link)
     }
 

@@ -27,6 +27,7 @@ mod growth;
 mod handshakes;
 mod identity;
 mod link;
+mod link_table;
 mod listen;
 mod lobby;
 mod mux;
