@@ -4,7 +4,10 @@
 //! being lost. Replacing it, and turning callers away meanwhile, would add to the load and make
 //! the next one late too.
 
+use std::collections::VecDeque;
 use std::time::Duration;
+
+use guildhall_flow::WAIT_LIMIT;
 
 /// Timers that are usually this late leave the waits as they are. Twice as late doubles them.
 const LATENESS_FREE: Duration = Duration::from_millis(25);
@@ -13,6 +16,22 @@ const ROUND_TRIP_FREE: Duration = Duration::from_millis(100);
 const STRETCH_MAX: f64 = 12.0;
 /// The inverse of one timer's weight in the average.
 const SPAN: u32 = 8;
+/// A queue that has been seen counts for so many more round trips, about 5 s. Load that gives way to
+/// it comes back, and must not find the waits short again.
+const TRIPS_KEPT: usize = 20;
+/// A call and its answer wait for a processor about so many times.
+const WAKINGS: u32 = 4;
+/// A full link also loses packets, and one that is lost a few times takes so many round trips.
+const TRIPS_PER_LOSS: u32 = 20;
+
+/// How long the log's calls wait in the network's queues, where all of the replica's packets do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Queueing {
+    /// In the last few round trips.
+    pub now: Duration,
+    /// The longest in the last few seconds.
+    pub lately: Duration,
+}
 
 #[derive(Default)]
 pub struct Delays {
@@ -20,6 +39,8 @@ pub struct Delays {
     lateness: Duration,
     /// To the nearer peer. Zero unless calls have been slow.
     round_trip: Duration,
+    /// The last few of those.
+    trips: VecDeque<Duration>,
     /// The quickest call ever, which is what distance alone costs.
     quickest: Option<Duration>,
 }
@@ -39,11 +60,31 @@ impl Delays {
         took > (quickest + LATENESS_FREE).min(ROUND_TRIP_FREE)
     }
 
-    /// One pause counts for no more than [`ROUND_TRIP_FREE`]. Says whether trips are still slow.
+    /// One pause counts for no more than [`ROUND_TRIP_FREE`]. Says whether trips are slow, or lately were.
     pub fn note_round_trip(&mut self, took: Duration) -> bool {
         self.round_trip =
             took.clamp(self.round_trip * 3 / 4, self.round_trip * 2 + ROUND_TRIP_FREE);
-        self.lag() > LATENESS_FREE || self.round_trip.max(took) > ROUND_TRIP_FREE
+        self.trips.truncate(TRIPS_KEPT - 1);
+        self.trips.push_front(self.round_trip);
+        self.queueing().now > LATENESS_FREE || self.longest_trip().max(took) > ROUND_TRIP_FREE
+    }
+
+    fn longest_trip(&self) -> Duration {
+        self.trips.iter().max().copied().unwrap_or_default()
+    }
+
+    pub fn queueing(&self) -> Queueing {
+        let unqueued = self.distance() + self.lateness * WAKINGS;
+        let [now, lately] =
+            [self.round_trip, self.longest_trip()].map(|trip| trip.saturating_sub(unqueued));
+        Queueing { now, lately }
+    }
+
+    /// How long a replica that hears no leader keeps its callers waiting. On a full link they would
+    /// find no other replica better, and each one that is turned away comes back as more packets.
+    pub fn patience(&self, calm: Duration) -> Duration {
+        let queued = self.queueing().lately.saturating_sub(ROUND_TRIP_FREE);
+        self.stretch(calm).max((calm + queued * TRIPS_PER_LOSS).min(WAIT_LIMIT))
     }
 
     /// What a call takes with no queue in its way.
@@ -57,7 +98,7 @@ impl Delays {
     }
 
     pub fn forget_round_trip(&mut self) {
-        self.round_trip = Duration::ZERO;
+        (self.round_trip, self.trips) = Default::default();
     }
 
     pub fn is_late(&self) -> bool {
@@ -70,9 +111,12 @@ impl Delays {
     }
 
     pub fn stretch(&self, wait: Duration) -> Duration {
-        let by_timers = self.lateness.div_duration_f64(LATENESS_FREE);
-        let by_network = self.round_trip.div_duration_f64(ROUND_TRIP_FREE);
-        wait.mul_f64(by_timers.max(by_network).clamp(1.0, STRETCH_MAX))
+        let by_network = self.longest_trip().div_duration_f64(ROUND_TRIP_FREE);
+        self.stretch_by_timers(wait).max(wait.mul_f64(by_network.min(STRETCH_MAX)))
+    }
+
+    pub fn stretch_by_timers(&self, wait: Duration) -> Duration {
+        wait.mul_f64(self.lateness.div_duration_f64(LATENESS_FREE).clamp(1.0, STRETCH_MAX))
     }
 }
 
@@ -104,6 +148,20 @@ mod tests {
         assert_eq!(delays.stretch(WAIT), WAIT);
         (0..5).for_each(|_| _ = delays.note_round_trip(Duration::from_millis(500)));
         assert_eq!((delays.stretch(WAIT).as_millis(), delays.lag().as_millis()), (500, 460));
+    }
+
+    /// K2184.
+    #[test]
+    fn a_queue_is_remembered_for_a_while_and_late_timers_are_none() {
+        let (mut delays, ms) = (Delays::default(), Duration::from_millis);
+        delays.note_call(Duration::ZERO);
+        (0..3).for_each(|_| _ = delays.note_round_trip(ms(200)));
+        assert!((0..15).all(|_| delays.note_round_trip(Duration::ZERO)));
+        assert!(delays.queueing().now < ms(5));
+        assert_eq!((delays.queueing().lately, delays.patience(WAIT)), (ms(200), ms(2100)));
+        (0..50).for_each(|_| delays.note_timer(ms(60)));
+        assert_eq!(delays.queueing(), Queueing::default());
+        assert!(!(0..10).all(|_| delays.note_round_trip(Duration::ZERO)));
     }
 
     #[test]

@@ -81,6 +81,7 @@ mod watermarks;
 mod wire;
 
 pub use config::{Config, OpenError};
+pub use delays::Queueing;
 pub use gate::{Origin, Report};
 pub use guildhall_flow::Unavailable;
 pub use history::History;

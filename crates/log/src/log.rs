@@ -350,10 +350,9 @@ impl<M: Machine> Log<M> {
         refill::awaits_refill(&self.0.replica)
     }
 
-    /// How long work or packets are waiting in this replica's queues. Near zero unless its machine
-    /// or its link is overloaded.
-    pub fn lag(&self) -> Duration {
-        self.0.replica.state.lock().delays.lag()
+    /// Zero unless this replica's link is full, or those of all its fellows are.
+    pub fn queueing(&self) -> watch::Receiver<crate::Queueing> {
+        self.0.replica.queueing.subscribe()
     }
 
     /// The longest that a write to the log's files has taken in the last `span`, of up to 10 s.

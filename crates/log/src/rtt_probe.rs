@@ -25,19 +25,26 @@ pub async fn run(replica: Arc<Replica>) {
             let is_answered = !pings.is_empty() && select_ok(pings).await.is_ok();
             let took = if is_answered { began.elapsed() } else { Duration::ZERO };
             let is_slow = replica.state.lock().delays.note_round_trip(took);
-            sleep_until(began + EVERY).await;
+            publish(&replica);
+            let pause = replica.state.lock().delays.stretch_by_timers(EVERY);
+            sleep_until(began + pause).await;
             if !is_slow {
                 break;
             }
         }
         replica.state.lock().delays.forget_round_trip();
+        publish(&replica);
     }
 }
 
-/// Nobody waits for a log at rest, and a machine that runs late has no time for more calls. An idle
-/// log that does not rest still needs waits that fit the round trip, or it would go on electing.
+fn publish(replica: &Replica) {
+    let queueing = replica.state.lock().delays.queueing();
+    replica.queueing.send_if_modified(|old| std::mem::replace(old, queueing) != queueing);
+}
+
+/// Nobody waits for a log at rest. An idle log that does not rest still needs waits that fit the round
+/// trip, or it would go on electing. So does one on a machine that runs late, whose link may be full too.
 fn is_worth_asking(replica: &Replica) -> bool {
     let state = replica.state.lock();
-    let rests = state.is_idle() && state.contact_at > Some(Instant::now());
-    !rests && !state.delays.is_late()
+    !(state.is_idle() && state.contact_at > Some(Instant::now()))
 }

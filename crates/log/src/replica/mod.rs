@@ -24,7 +24,7 @@ pub use self::raft_types::{Commits, Raft, Types};
 pub use self::state::State;
 use crate::beat::{self, Beat};
 use crate::contacts::Contacts;
-use crate::delays::Delays;
+use crate::delays::{Delays, Queueing};
 use crate::echoes::Echoes;
 use crate::entry::{Ballot, Mark, count_through};
 use crate::gate::{Gate, Stage};
@@ -83,6 +83,8 @@ pub struct Replica {
     pub review: Notify,
     /// Starts the round-trip probe.
     pub call_was_slow: Notify,
+    /// What that has found.
+    pub queueing: watch::Sender<Queueing>,
     /// A peer that is up has been heard by then, so a stranger among them has shown.
     peers_heard_at: Instant,
     contacts: Mutex<Contacts>,
@@ -193,6 +195,7 @@ impl Replica {
             peer_started: Default::default(),
             reconsider: Notify::new(),
             call_was_slow: Notify::new(),
+            queueing: <_>::default(),
             peers_heard_at: Instant::now() + timing::HEAR_PEERS,
             service: watch::Sender::new(Service::Waiting),
             returned_at: Mutex::default(),
@@ -291,7 +294,7 @@ impl Replica {
         let route = state.ballot.leader().map(|leader| Route { leader, term: state.ballot.term });
         let service = match route.filter(|_| state.is_caught_up()) {
             _ if state.stopped
-                || now >= state.served_at + state.delays.stretch(timing::REFUSE_AFTER) =>
+                || now >= state.served_at + state.delays.patience(timing::REFUSE_AFTER) =>
             {
                 Service::Refusing
             }

@@ -26,14 +26,14 @@ fn replicas_a_second_apart_go_on_serving_and_afterwards_replace_a_leader_as_quic
             let term = cluster.status(1).term;
             tokio::join!(cluster.write(0, 15), cluster.write(1, 15));
             assert_eq!(cluster.status(1).term, term, "seed {seed}");
-            assert!(cluster.log(1).lag() > ms(900), "seed {seed}");
+            assert!(cluster.log(1).queueing().borrow().now > ms(900), "seed {seed}");
 
             cluster.replicas().for_each(|replica| set_queue(&cluster, replica, ms(0)));
             if seed % 2 == 0 {
                 cluster.start(2).await;
             }
             sleep(seconds(10)).await;
-            assert!(cluster.log(1).lag() < ms(5), "seed {seed}");
+            assert!(cluster.log(1).queueing().borrow().lately < ms(5), "seed {seed}");
             let took = cluster.time_failover().await;
             assert!(took < ms(500), "seed {seed}: {took:?}");
         });
