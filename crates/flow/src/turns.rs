@@ -137,6 +137,12 @@ impl<K: Ord + Clone> Turn<K> {
         *stay = (*stay * 31 + took.min(STAY_MAX)) / 32;
     }
 
+    /// Whether the places have become so few that the other jobs fill them.
+    pub fn is_surplus(&self) -> bool {
+        let state = self.turns.0.lock();
+        state.taken - self.cost as usize >= state.room.places
+    }
+
     /// Sets the number of places, from how many there are and how many are taken.
     pub fn resize(&self, places: impl FnOnce(usize, usize) -> usize) {
         let state = &mut *self.turns.0.lock();

@@ -4,20 +4,25 @@
 //! answers: one that had to wait there comes with its word that it is overloaded, and takes places
 //! away, and any other adds some. So a home keeps its turns at the authority in use, however far or
 //! slow that is, and a crowd waits at its homes.
+//!
+//! A refusal must not free its place, or the quicker the authority refused, the more it would be asked.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures::FutureExt;
 use guildhall_flow::{Flow, Room, Scheduler};
 use guildhall_protocol::{GroupId, Overload, PublicKey};
 use guildhall_trunk::Class;
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 /// What a request costs. Credit comes in parts of that.
 const COST: usize = 8;
 /// Of one group and class.
 const PLACES: std::ops::RangeInclusive<usize> = 8 * COST..=4096 * COST;
+/// While the authority refuses. A thousand homes' least would otherwise fill its queue.
+const PLACES_MIN_IF_REFUSED: usize = COST;
 const LIVE: Room = Room { places: 1024 * COST, waiting_max: 1 << 15, waiting_per_key_max: 1024 };
 /// Of all groups. That leaves room for pings among the 8,192 calls that an authority allows on a connection.
 const LIVE_PLACES: usize = 7168 * COST;
@@ -26,6 +31,8 @@ const HISTORY: Room = Room { places: 128 * COST, ..LIVE };
 const ORDERS: Room = Room { places: 256 * COST, waiting_per_key_max: LIVE.waiting_max, ..LIVE };
 /// An answer that took longer has waited somewhere, and earns no place.
 const PROMPT: Duration = Duration::from_secs(2);
+/// How long a request that was refused keeps its place.
+const REST: Duration = Duration::from_secs(2);
 /// How long the authority's word is passed on. Its readers then still find it fresh.
 const WORD_KEPT: Duration = Duration::from_secs(Overload::TERM_S as u64 - 2);
 
@@ -34,6 +41,15 @@ type Lane = (Option<GroupId>, u8);
 
 /// A request's place on its trunk.
 pub(crate) type Place = guildhall_flow::Place<Lane, PublicKey>;
+
+/// What the authority's word said of one request.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Fared {
+    Prompt,
+    Waited,
+    /// Its queue was full.
+    Refused,
+}
 
 /// See the module.
 pub(crate) struct Credit {
@@ -84,26 +100,56 @@ impl Credit {
         }
     }
 
-    /// Takes the credit of an answer that `took` so long, and `has_waited` at the authority or not.
+    /// Takes the credit of an answer that `took` so long.
     pub fn settle(
         &self,
-        (place, class, group): (&Place, Class, GroupId),
+        (place, class, group): (Place, Class, GroupId),
         took: Duration,
-        has_waited: bool,
+        fared: Fared,
     ) {
         if matches!(class, Class::History(_) | Class::Control) {
             return;
         }
         // The places double in each round trip, or grow by an eighth near the authority's limit.
         let gain = if self.overload(group).is_some() { COST / 8 } else { COST };
-        place.own.note_stay(took);
-        place.own.resize(|places, taken| {
-            let places = match has_waited {
-                true => places - COST / 4,
-                false if took < PROMPT && taken > places / 2 => places + gain,
-                false => places,
-            };
-            places.clamp(*PLACES.start(), *PLACES.end())
+        let rest = if fared == Fared::Refused { REST } else { Duration::ZERO };
+        place.own.note_stay(took + rest);
+        // Places that are not in use hold nothing back, so a cut begins below them.
+        place.own.resize(|places, taken| match fared {
+            Fared::Refused => places.min(taken).saturating_sub(COST).max(PLACES_MIN_IF_REFUSED),
+            Fared::Waited => (places.min(taken) - COST / 4).max(places.min(*PLACES.start())),
+            Fared::Prompt if took < PROMPT && taken > places / 2 => {
+                (places + gain).min(*PLACES.end())
+            }
+            Fared::Prompt => places,
         });
+        if !rest.is_zero() {
+            tokio::spawn(sleep(rest).map(|()| drop(place)));
+        }
     }
+}
+
+/// K2184.
+#[test]
+fn a_home_whose_requests_are_refused_at_once_sends_a_few_a_second_and_later_has_its_credit_back() {
+    guildhall_testhost::run(async {
+        let (credit, group) = (Credit::default(), GroupId::ZERO);
+        let (class, answer_time) = (Class::Join(PublicKey::ZERO), Duration::from_millis(100));
+        let sent_of_500 = async |fared| {
+            let (began, sent) = (Instant::now(), std::cell::Cell::new(0));
+            let call = async |number| {
+                sleep(Duration::from_millis(10) * number).await;
+                let Some(place) = credit.take(class, Some(group)).await else { return };
+                sent.set(sent.get() + u32::from(began.elapsed() < Duration::from_secs(5)));
+                sleep(answer_time).await;
+                credit.settle((place, class, group), answer_time, fared);
+            };
+            futures::future::join_all((0..500).map(call)).await;
+            sleep(REST).await;
+            sent.get()
+        };
+        let [refused, served] =
+            [sent_of_500(Fared::Refused).await, sent_of_500(Fared::Prompt).await];
+        assert!(refused < 20 && served > 450, "{refused}, and then {served}");
+    });
 }

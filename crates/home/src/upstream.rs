@@ -17,7 +17,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tracing::debug;
 
-use crate::credit::{Credit, Place};
+use crate::credit::{Credit, Fared, Place};
 use crate::way::{Way, empty_reply};
 
 /// See the module. The trunk stays open for as long as anyone holds this, and a little longer.
@@ -254,11 +254,33 @@ impl Upstream {
     /// As [`Self::call`], for a request whose turn it is.
     pub(crate) async fn call_in(
         &self,
-        place: Place,
+        mut place: Place,
         class: Class,
         up: &Up,
     ) -> Result<Bytes, Problem> {
-        let began = Instant::now();
+        let (began, mut sends) = (Instant::now(), 0);
+        loop {
+            let answer = match self.send(place, (class, up, began), &mut sends).await? {
+                Some(answer) => answer,
+                None => {
+                    let turn = Box::pin(self.turn(class, up.group())).await;
+                    place = turn.map_err(|it| if sends > 0 { Problem::Unavailable } else { it })?;
+                    continue;
+                }
+            };
+            let may_be_done = sends > 1 && !matches!(class, Class::History(_));
+            return if may_be_done { unless_busy(answer) } else { Ok(answer) };
+        }
+    }
+
+    /// Counts its `sends`. `None` if its place has been taken away by the time that one is due: all that
+    /// an outage has held would otherwise reach the authority at once, and begin the next.
+    async fn send(
+        &self,
+        place: Place,
+        (class, up, began): (Class, &Up, Instant),
+        sends: &mut u32,
+    ) -> Result<Option<Bytes>, Problem> {
         let id = self.requests_made.fetch_add(1, Ordering::Relaxed);
         let (sender, mut orders) = mpsc::unbounded();
         self.command(Command::Request(id, class, sender));
@@ -267,36 +289,44 @@ impl Upstream {
         let mut order = orders.next().await;
         loop {
             let (way, send) = match order.ok_or(Problem::Unavailable)? {
+                Order::Send(..) if place.own.is_surplus() => return Ok(None),
                 Order::Send(way, send) => (way, send),
-                Order::Fail(refusal) => return refusal.ok_or(Problem::Unavailable),
+                Order::Fail(refusal) => return refusal.ok_or(Problem::Unavailable).map(Some),
             };
+            *sends += 1;
             let count = |reply| self.admission.hold_answer(user, reply);
             let (peer, is_direct, sent) = (way.address.clone(), way.is_direct(), Instant::now());
             let call = way.call(&*self.net, class, up.after(began.elapsed()), count);
             let call = async {
                 let (frame, mut rest) = call.await?;
                 let Some(Status::Overloaded(word)) = Frame::status(&frame) else {
-                    return Ok::<_, NetError>((None, frame));
+                    return Ok::<_, NetError>((false, frame));
                 };
-                Ok((Some(word), rest.next_prefixed().await?.ok_or_else(empty_reply)?))
+                up.group().inspect(|group| self.credit.keep(*group, word));
+                // A sibling has credit of its own, and its users are to have no more turns than these.
+                if is_direct {
+                    self.report(Event::Overloaded);
+                }
+                Ok((is_direct, rest.next_prefixed().await?.ok_or_else(empty_reply)?))
             };
             order = tokio::select! {
                 biased;
                 answer = call => match answer {
-                    Ok((word, frame)) if Frame::problem(&frame) != Some(Problem::Unavailable) => {
+                    Ok((has_waited, frame)) if Frame::problem(&frame) != Some(Problem::Unavailable) => {
                         if let (Class::Join(_), &Up::Pass { tenure, .. }) = (class, up) {
                             let (ms, bytes) = (began.elapsed().as_millis(), frame.len());
                             debug!(target: JOINS_LOG, %user, tenure, %peer, send, ms, bytes, "passed");
                         }
                         if let Some(group) = up.group() {
-                            word.inspect(|word| self.credit.keep(group, *word));
-                            // A sibling has credit of its own, and its users are to have no more turns than these.
-                            let has_waited = is_direct && word.is_some();
-                            self.credit.settle((&place, class, group), sent.elapsed(), has_waited);
+                            let fared = match (has_waited, Frame::problem(&frame)) {
+                                (false, _) => Fared::Prompt,
+                                (true, Some(Problem::Busy { .. })) => Fared::Refused,
+                                (true, _) => Fared::Waited,
+                            };
+                            self.credit.settle((place, class, group), sent.elapsed(), fared);
                         }
                         ending.1 = Event::Answered(id);
-                        let may_be_done = send > 1 && !matches!(class, Class::History(_));
-                        return if may_be_done { unless_busy(frame) } else { Ok(frame) };
+                        return Ok(Some(frame));
                     }
                     failure => {
                         self.report(Event::RequestFailed { id, send, is_refused: failure.is_ok() });

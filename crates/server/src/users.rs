@@ -146,7 +146,7 @@ fn with_status(
                 status = status => match status {
                     Ok(status) => {
                         let word = process.parts().1.overload(group);
-                        let word = word.filter(|_| status == Status::Waiting && is_via_home);
+                        let word = word.filter(|_| status != Status::CutOff && is_via_home);
                         let status = word.map_or(status, Status::Overloaded);
                         let frame = one(Frame::Status(status).to_bytes());
                         let due = Instant::now() + STATUS_PERIOD;

@@ -63,6 +63,8 @@ pub enum Event {
     Wanted,
     /// So many are that they will be spread over the authority's replicas.
     SparesWanted,
+    /// The authority has said that requests wait there.
+    Overloaded,
 }
 
 /// What the owner must do.

@@ -32,6 +32,9 @@ const BUSY_SILENCE: Duration = Duration::from_millis(500);
 const IDLE_SILENCE: Duration = Duration::from_secs(5);
 /// Each pong doubles the wait for slow answers, this many times at most.
 const DOUBLINGS_MAX: u32 = 4;
+/// The least timeout while the authority is overloaded. Every answer is then late, so a ping for each
+/// would be most of its work, and a trunk that moved would state all its readers to one that is no better.
+const OVERLOADED_TIMEOUT: Duration = Duration::from_secs(2);
 /// Changes gather for this long after the last were sent.
 const CHANGE_PERIOD: Duration = Duration::from_millis(25);
 /// A trunk that nobody follows anything on is closed this long after its last request.
@@ -83,6 +86,8 @@ pub struct HomeEnd {
     /// How many pings the trunk has answered since it brought commits.
     quiet_pongs: u32,
     review_at: Instant,
+    /// When the authority last said that it is overloaded, if that was lately.
+    overloaded_at: Option<Instant>,
     used: Instant,
     /// A secret, and how many numbers have been drawn from it.
     seed: (Nonce, u64),
@@ -117,6 +122,7 @@ impl HomeEnd {
             reminders: 0,
             quiet_pongs: DOUBLINGS_MAX,
             review_at: now + IDLE_SILENCE,
+            overloaded_at: None,
             used: now,
             seed: (seed, 0),
             actions: VecDeque::new(),
@@ -198,6 +204,7 @@ impl HomeEnd {
             }
             Event::Wanted => self.used = now,
             Event::SparesWanted => self.wants_spares = true,
+            Event::Overloaded => self.overloaded_at = Some(now),
         }
     }
 
@@ -247,7 +254,9 @@ impl HomeEnd {
         let fellows = self.peers[self.siblings..]
             .iter()
             .filter(|_| own.is_unknown() && peer >= self.siblings);
-        fellows.map(|fellow| fellow.rtt.timeout()).fold(own.timeout(), Duration::max)
+        let is_overloaded = self.overloaded_at.is_some() && peer >= self.siblings;
+        let least = is_overloaded.then_some(OVERLOADED_TIMEOUT);
+        fellows.map(|fellow| fellow.rtt.timeout()).chain(least).fold(own.timeout(), Duration::max)
     }
 
     fn observe(&mut self, now: Instant, links: &impl Links) {
@@ -278,6 +287,7 @@ impl HomeEnd {
             return;
         }
         self.review_at = now + IDLE_SILENCE;
+        self.overloaded_at.take_if(|at| now >= *at + IDLE_SILENCE);
         self.actions.extend((now >= self.used + LINGER).then_some(Action::Idle));
         let Some((_, trunk)) = self.trunk().filter(|_| !self.is_searching()) else { return };
         // What is known of a spare replica lapses, for better or worse, unless it is in use.
@@ -286,7 +296,9 @@ impl HomeEnd {
                 peer.health = Health::Unknown;
             }
         }
-        let better = (self.random() as usize).checked_rem(trunk);
+        // A move states every reader again.
+        let better =
+            (self.random() as usize).checked_rem(trunk).filter(|_| self.overloaded_at.is_none());
         if let Some(better) = better.filter(|&better| self.peers[better].probe.is_none()) {
             let purpose = Purpose::Improve(self.random());
             self.probe(better, purpose, now, links);

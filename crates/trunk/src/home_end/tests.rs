@@ -449,3 +449,19 @@ fn a_change_that_waits_through_an_outage_is_no_measure_of_the_path() {
     rig.tell(Event::Changed);
     assert_eq!(rig.end.timeout(0), before, "K2025");
 }
+
+/// K2184: every request that waited cost several pings, and a late one moved the trunk.
+#[test]
+fn an_overloaded_authority_is_not_pinged_for_each_late_answer_but_its_silence_is_still_found() {
+    let mut rig = Rig::established(0);
+    rig.tell(Event::Overloaded);
+    rig.request(JOIN);
+    assert_eq!(rig.wait(4500), ["2000 ping 0", "4000 open 1"]);
+
+    let mut rig = Rig::established(0);
+    rig.tell(Event::Overloaded);
+    rig.now += IDLE_SILENCE;
+    rig.poll();
+    rig.request(JOIN);
+    assert_eq!(rig.wait(400), ["180 ping 0", "360 open 1"]);
+}
