@@ -134,6 +134,7 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [A thin framing for users](decisions/a-thin-framing.md)
 - [Pools of connections](decisions/pools.md)
 - [An authority whose link is full](decisions/full-links.md)
+- [Giving way to the log: why opening night collapsed](decisions/giving-way-to-the-log.md)
 - [A replica serves late after a narrow link has cleared](decisions/a-narrow-link-that-clears.md)
 - [A window for pages](decisions/a-window-for-pages.md)
 - [Pagers slow joins down, and what stops most of that](decisions/deep-history.md)

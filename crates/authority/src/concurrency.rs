@@ -3,14 +3,23 @@
 //! Slow disks and far replicas need many. But once the processors are what is short, more only wait
 //! inside, where they take no turns, and other groups' requests wait among them. So a group loses places
 //! while the processors are busy and its opens take far longer than they do with few under way.
+//!
+//! On a full link they wait in its queue instead, and the log's calls among them. So a group loses
+//! places while those do, far below what the processors would leave it.
 
 use std::time::Duration;
+
+use guildhall_replica::{LINK_FULL, Queueing};
 
 /// What an open costs. Places come and go in parts of that.
 pub(crate) const COST: usize = 8;
 pub(crate) const PLACES_MAX: usize = 512 * COST;
 /// With fewer, joins would wait behind returns whenever tails keep the processors busy.
 const PLACES_MIN: usize = 96 * COST;
+/// Opens may not be what fills the link, so there are fewer than that only as its queue grows past this,
+const LONG_QUEUE: Duration = LINK_FULL.saturating_mul(2);
+/// and never fewer than so many.
+const PLACES_MIN_ON_FULL_LINK: usize = 16 * COST;
 /// Where an open takes longer even among few, only large batches make up for that, and none is late.
 const SLOW: Duration = Duration::from_millis(25);
 /// With no more under way at the replica, an open takes as long as it must.
@@ -40,6 +49,7 @@ pub(crate) struct Answered {
     pub took: Duration,
     /// How long signatures wait now.
     pub lag: Duration,
+    pub link: Queueing,
 }
 
 impl Concurrency {
@@ -59,6 +69,14 @@ impl Concurrency {
         let is_late = *least < SLOW && open.took > LATE_MIN.max(*least * LATE_FACTOR);
         if open.was_among_few && self.under_way <= FEW {
             *least = (*least * 15 + open.took) / 16;
+        }
+        if open.link.lately > LINK_FULL {
+            let places = match open.link.now > LINK_FULL {
+                true => places.min(taken).saturating_sub(COST / 4),
+                false => places + COST / 8,
+            };
+            let least = PLACES_MIN as f64 * LONG_QUEUE.div_duration_f64(open.link.lately).min(1.0);
+            return places.clamp(PLACES_MIN_ON_FULL_LINK.max(least as usize), PLACES_MAX);
         }
         let places = match (open.lag > BUSY, is_late) {
             // A group that has few under way is not the cause, and must be ready for a burst of its own.
@@ -83,7 +101,8 @@ mod tests {
             limit.under_way = places / COST - 1;
             let (was_among_few, disk) = (limit.begin(), Duration::from_millis(disk_ms));
             let took = disk.max(Duration::from_secs(limit.under_way as u64) / per_s);
-            let open = Answered { is_join: true, was_among_few, took, lag: (took - disk) / 4 };
+            let (lag, link) = ((took - disk) / 4, Queueing::default());
+            let open = Answered { is_join: true, was_among_few, took, lag, link };
             places = limit.places(open, places, places);
         }
         places / COST

@@ -331,7 +331,10 @@ impl LocalTenure {
         held: Option<Held>,
     ) -> Answer {
         check_supported(ask.value.is_supported())?;
-        let (local, turn) = (self.clone(), self.turn_to_answer(&ask, home).await?);
+        let (local, turn) = match self.turn_to_answer(&ask, home).await {
+            Ok(turn) => (self.clone(), turn),
+            Err(refusal) => return self.without_turn(refusal, home),
+        };
         let answer = match ask.value.operation {
             Operation::Open(_) => self.open(ask, home, held).await,
             Operation::Heads

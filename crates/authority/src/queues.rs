@@ -8,9 +8,9 @@ use std::time::Duration;
 use guildhall_flow::{CALL_LIMIT, Flow, Place, Scheduler, WAIT_LIMIT};
 use guildhall_machine::{TenureId, Write};
 use guildhall_protocol::{
-    Addressed, Ask, GroupId, Operation, Overload, Problem, PublicKey, Signed,
+    Addressed, Ask, Frame, GroupId, Operation, Overload, Problem, PublicKey, Signed,
 };
-use guildhall_replica::{Answer, Load, content_bytes};
+use guildhall_replica::{Answer, Load, Reply, after_word, content_bytes, one};
 use tokio::time::{Instant, timeout};
 
 use crate::authority::Source;
@@ -117,13 +117,27 @@ impl LocalTenure {
     pub(crate) fn end_turn(&self, turn: AskTurn) -> Option<Overload> {
         let (AskTurn { is_join, is_among_few, .. }, queues) = (&turn, &self.authority.queues);
         let (took, lag) = (turn.began.elapsed(), self.replica().signatures.lag());
-        let open = Answered { is_join: *is_join, was_among_few: *is_among_few, took, lag };
+        let link = self.replica().queueing();
+        let open = Answered { is_join: *is_join, was_among_few: *is_among_few, took, lag, link };
         turn.place.own.note_stay(took);
         turn.place
             .own
             .resize(|places, taken| queues.concurrency.lock().places(open, places, taken));
-        let cut = (turn.has_waited && !turn.is_direct).then(|| self.glance())??;
-        let (TenureId { group, number }, last) = (self.id, &mut *queues.word.lock());
+        (turn.has_waited && !turn.is_direct).then(|| self.word())?
+    }
+
+    /// The `refusal` of a turn. For a home, one of a full queue comes after the word that says so.
+    pub(crate) fn without_turn(&self, refusal: Reply, home: Option<PublicKey>) -> Answer {
+        let is_full = matches!(Frame::problem(&refusal.0), Some(Problem::Busy { .. }));
+        match home.filter(|_| is_full).and_then(|_| self.word()) {
+            None => Err(refusal),
+            word => Ok(after_word(word, one(refusal.0))),
+        }
+    }
+
+    fn word(&self) -> Option<Overload> {
+        let (TenureId { group, number }, cut) = (self.id, self.glance()?);
+        let last = &mut *self.authority.queues.word.lock();
         last.take_if(|(of, word, _)| (*of, word.tenure, word.time) != (group, number, cut.time));
         let sign = || Overload::sign(&cut.group.tenure.key, (group, number), cut.time);
         Some(last.get_or_insert_with(|| (group, sign(), Instant::now())).1)

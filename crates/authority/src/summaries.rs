@@ -31,7 +31,10 @@ impl LocalTenure {
         });
         let asks = asks.collect::<Option<Vec<_>>>();
         let asks = asks.ok_or_else(|| bad_request("only one group's spot checks go together"))?;
-        let turn = self.turn_to_answer(asks[0], Some(home)).await?;
+        let turn = match self.turn_to_answer(asks[0], Some(home)).await {
+            Ok(turn) => turn,
+            Err(refusal) => return self.without_turn(refusal, Some(home)),
+        };
         let _ticket = self.replica().admission.admit(vec![Load::Replica])?;
         let cut = self.current().await?;
         let answer = async |(ask, passed): (_, &Arc<Passed>)| {

@@ -111,7 +111,10 @@ impl Credit {
             return;
         }
         // The places double in each round trip, or grow by an eighth near the authority's limit.
-        let gain = if self.overload(group).is_some() { COST / 8 } else { COST };
+        let (gain, least) = match self.overload(group) {
+            Some(_) => (COST / 8, PLACES_MIN_IF_REFUSED),
+            None => (COST, *PLACES.start()),
+        };
         let rest = if fared == Fared::Refused { REST } else { Duration::ZERO };
         place.own.note_stay(took + rest);
         // Places that are not in use hold nothing back, so a cut begins below them.
@@ -119,9 +122,9 @@ impl Credit {
             Fared::Refused => places.min(taken).saturating_sub(COST).max(PLACES_MIN_IF_REFUSED),
             Fared::Waited => (places.min(taken) - COST / 4).max(places.min(*PLACES.start())),
             Fared::Prompt if took < PROMPT && taken > places / 2 => {
-                (places + gain).min(*PLACES.end())
+                (places + gain).clamp(least, *PLACES.end())
             }
-            Fared::Prompt => places,
+            Fared::Prompt => places.max(least),
         });
         if !rest.is_zero() {
             tokio::spawn(sleep(rest).map(|()| drop(place)));

@@ -251,6 +251,12 @@ pub trait Handler: Send + Sync + 'static {
         false
     }
 
+    /// How long packets have lately waited on this process's link, if that is full. Users then come in
+    /// slowly, since a handshake is many packets and one who waits is almost none.
+    fn link_queue(&self) -> Option<std::time::Duration> {
+        None
+    }
+
     /// Whether `server` has standing here, which a key that anyone can make does not. Asked when
     /// connections run short, and those of a known server are then kept.
     fn knows(&self, _server: ServerKey) -> bool {

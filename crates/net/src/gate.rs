@@ -155,10 +155,7 @@ impl Gate {
         let request_bytes = permits(limits.request_buffer_bytes_max);
         let greedy_calls = Arc::new(permits(limits.calls_max / 2));
         let (dealers, keys) = Default::default();
-        let asked = handler.clone();
-        let handshakes = Handshakes::new(limits.handshakes_waiting_max, move |crowd| {
-            crowd.group.is_some_and(|group| asked.has_backlog(group.0, crowd.is_joining))
-        });
+        let handshakes = Handshakes::new(limits.handshakes_waiting_max, handler.clone());
         Self {
             limits,
             dealers,

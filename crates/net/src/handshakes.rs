@@ -10,10 +10,12 @@
 use std::collections::VecDeque;
 use std::future::pending;
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use guildhall_flow::{Flow, Room, TIMEOUT_MIN, Turns, WAIT_LIMIT};
+use guildhall_host::Handler;
 use guildhall_protocol::{Crowd, Mark};
 use parking_lot::Mutex;
 use rustls::server::{Accepted, Acceptor};
@@ -28,6 +30,11 @@ const PLACES_PER_THREAD: usize = 16;
 const CROWDS_MAX: usize = 8;
 /// How often the first of a crowd ask whether the handler has room for them.
 const BACKLOG_PERIOD: Duration = Duration::from_millis(10);
+/// The first class of the line that is for users.
+const USERS: u8 = 2;
+/// On a full link, so many users come in while a packet waits there, and at least one in the longest gap.
+const HANDSHAKES_PER_QUEUE: u32 = 4;
+const GAP_MAX: Duration = Duration::from_millis(100);
 /// A line of more callers than this is long.
 pub(crate) const LONG: usize = 128;
 const VERY_LONG: usize = 1024;
@@ -117,8 +124,9 @@ pub(crate) struct Handshakes {
     crowds: Mutex<VecDeque<CrowdsLine>>,
     /// In all lines.
     waiting: AtomicUsize,
-    /// See [`guildhall_host::Handler::has_backlog`].
-    has_backlog: Box<dyn Fn(Crowd) -> bool + Send + Sync>,
+    /// Has one place, in which a user waits out the gap that a full link needs.
+    gaps: Turns<Option<Crowd>>,
+    handler: Arc<dyn Handler>,
 }
 
 struct Counted<'a>(&'a AtomicUsize);
@@ -131,15 +139,13 @@ impl Drop for Counted<'_> {
 
 impl Handshakes {
     /// Sized for the current runtime. `waiting_max` callers may wait in each line.
-    pub fn new(
-        waiting_max: usize,
-        has_backlog: impl Fn(Crowd) -> bool + Send + Sync + 'static,
-    ) -> Self {
+    pub fn new(waiting_max: usize, handler: Arc<dyn Handler>) -> Self {
         metrics::counter!("guildhall_handshakes_shed_total").increment(0);
         let places = Handle::current().metrics().num_workers() * PLACES_PER_THREAD;
         let room = Room { places, waiting_max, waiting_per_key_max: waiting_max };
         let (crowds, waiting) = Default::default();
-        Self { room, turns: Turns::new(room), crowds, waiting, has_backlog: Box::new(has_backlog) }
+        let gaps = Turns::new(Room { places: 1, ..room });
+        Self { room, turns: Turns::new(room), crowds, waiting, gaps, handler }
     }
 
     /// A user who has come in has turned out to be of `crowd`.
@@ -163,14 +169,16 @@ impl Handshakes {
         let (class, crowd) = match claim {
             Claim::Log => (0, None),
             Claim::Server => (1, None),
-            Claim::User(mark) => mark.and_then(find).map_or((2, None), |it| (3, Some(it))),
+            Claim::User(mark) => {
+                mark.and_then(find).map_or((USERS, None), |it| (USERS + 1, Some(it)))
+            }
         };
         Line { flow: Flow { class: (class, 1), ..Flow::of(crowd.as_ref().map(|it| it.0)) }, crowd }
     }
 
     fn waiting_in(&self, line: &Line) -> usize {
         let behind = line.crowd.as_ref().map_or(0, |(_, it)| it.waiting(&Flow::of(())));
-        behind + self.turns.waiting(&line.flow)
+        behind + self.gaps.waiting(&line.flow) + self.turns.waiting(&line.flow)
     }
 
     pub fn is_long(&self, line: &Line) -> bool {
@@ -202,11 +210,22 @@ impl Handshakes {
         let mut _at_the_head = None;
         if let Some((crowd, line)) = crowd {
             _at_the_head = Some(line.take(()).await?);
-            while (self.has_backlog)(*crowd) {
+            while crowd.group.is_some_and(|it| self.handler.has_backlog(it.0, crowd.is_joining)) {
                 Box::pin(sleep(BACKLOG_PERIOD)).await;
             }
         }
+        if flow.class.0 >= USERS && self.handler.link_queue().is_some() {
+            Box::pin(self.leave_gap(flow)).await?;
+        }
         self.turns.take_in(|| *flow, 1).await
+    }
+
+    async fn leave_gap(&self, flow: &Flow<Option<Crowd>>) -> Option<()> {
+        let _place = self.gaps.take_in(|| *flow, 1).await?;
+        if let Some(queued) = self.handler.link_queue() {
+            sleep((queued / HANDSHAKES_PER_QUEUE).min(GAP_MAX)).await;
+        }
+        Some(())
     }
 
     /// As [`Self::wait`], and tells the caller meanwhile. Also returns how much of [`ANSWER_PREFIX`] that took.
@@ -243,10 +262,36 @@ mod tests {
     use super::*;
     use crate::{connect_tcp, listen};
 
+    /// With its queue.
+    struct Link(Option<Duration>);
+
+    impl Handler for Link {
+        fn handle(self: Arc<Self>, _: guildhall_host::Incoming) -> guildhall_host::Response {
+            unreachable!("nobody calls")
+        }
+
+        fn link_queue(&self) -> Option<Duration> {
+            self.0
+        }
+    }
+
+    /// K2184.
+    #[tokio::test(start_paused = true)]
+    async fn on_a_full_link_users_come_in_slowly_and_servers_at_once() {
+        let lines = Handshakes::new(100, Arc::new(Link(Some(Duration::from_millis(200)))));
+        let began = tokio::time::Instant::now();
+        let enter = async |claim| {
+            lines.turn(&lines.line_of(claim)).await.unwrap();
+            began.elapsed().as_millis()
+        };
+        let claims = [Claim::User(None), Claim::User(None), Claim::Server, Claim::Log];
+        assert_eq!(futures::future::join_all(claims.map(enter)).await, [50, 100, 0, 0]);
+    }
+
     #[tokio::test]
     async fn users_are_told_to_wait_or_turned_away_and_hold_up_no_server() {
         let (listener, lines) =
-            (listen(([127, 0, 0, 1], 0).into()).unwrap(), Handshakes::new(3, |_| false));
+            (listen(([127, 0, 0, 1], 0).into()).unwrap(), Handshakes::new(3, Arc::new(Link(None))));
         let pair = async || {
             let caller = connect_tcp(listener.local_addr().unwrap()).await.unwrap();
             let socket = listener.accept().await.unwrap().0;

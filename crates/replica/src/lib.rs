@@ -41,6 +41,7 @@ mod fitness;
 mod fixture;
 mod fold_mark;
 mod fragment;
+mod full_link;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
 pub mod lease_round;
@@ -68,6 +69,8 @@ pub use bookings::Booking;
 pub use config::{Allow, Config};
 pub use disk::Floor;
 pub use fitness::Unfit;
+pub use full_link::LINK_FULL;
+pub use guildhall_log::Queueing;
 pub use guildhall_serving::*;
 pub use memory::HeldRequest;
 pub use open::OpenError;

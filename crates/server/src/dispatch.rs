@@ -26,6 +26,10 @@ impl Handler for Server {
         self.authority.has_backlog(GroupId(group), is_joining)
     }
 
+    fn link_queue(&self) -> Option<std::time::Duration> {
+        Some(self.replica.queueing().lately).filter(|it| *it > guildhall_replica::LINK_FULL)
+    }
+
     fn is_read(&self, request: &Incoming) -> bool {
         crate::users::is_read(request)
     }

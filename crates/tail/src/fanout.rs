@@ -27,6 +27,8 @@ use crate::{Feed, Wakes};
 /// Busy feeds are filled once in each.
 const BEAT: Duration = Duration::from_millis(10);
 const BEATS_PER_TICK: u64 = 5;
+/// On a full link, a reader rests for at most this much more. Past that, a home would ping its trunk.
+const EXTRA_REST_MAX: Duration = Duration::from_millis(450);
 /// The first commit of a stream that has been quiet this long does not wait for a tick.
 const LULL: Duration = Duration::from_secs(1);
 /// What a feed is told when one of its batches is so old, with where that batch ends.
@@ -57,6 +59,8 @@ pub struct Fanout {
     trunk_sweep: Sweep,
     state: Mutex<State>,
     work: Notify,
+    /// Beats that a reader rests beyond its tick.
+    extra_rest: AtomicU64,
     /// Each has a budget of its own, so that full tails cannot use up what light ones need.
     pub(crate) full_tails: RateLimit,
     pub(crate) direct_light_tails: RateLimit,
@@ -99,7 +103,7 @@ impl State {
 impl Fanout {
     /// For a replica with so many `cores`.
     pub fn new(cores: usize) -> Self {
-        let (state, work, listeners_made, open_tails) = Default::default();
+        let (state, work, extra_rest, listeners_made, open_tails) = Default::default();
         let [tail_sweep, trunk_sweep] = [TAILS, TRUNKS].map(|pace| Sweep::new(pace, cores));
         Self {
             began: Instant::now(),
@@ -107,6 +111,7 @@ impl Fanout {
             trunk_sweep,
             state,
             work,
+            extra_rest,
             full_tails: RateLimit::new(cores),
             direct_light_tails: RateLimit::new(cores),
             listeners_made,
@@ -117,6 +122,13 @@ impl Fanout {
     /// How many users' tails are open.
     pub fn open_tails(&self) -> usize {
         self.open_tails.load(Ordering::Relaxed)
+    }
+
+    /// Packets have lately `queued` for so long on this replica's link. Readers are then woken less
+    /// often, since a flush is a packet and its acknowledgement, however little it brings.
+    pub fn set_queueing(&self, queued: Duration) {
+        let beats = (2 * queued).min(EXTRA_REST_MAX).div_duration_f64(BEAT) as u64;
+        self.extra_rest.store(beats - beats % BEATS_PER_TICK, Ordering::Relaxed);
     }
 
     fn beat(&self) -> u64 {
@@ -199,7 +211,7 @@ impl Fanout {
     }
 
     fn wake_now(&self, wakers: &[Arc<Waker>]) {
-        let beat = self.beat();
+        let beat = self.beat() + self.extra_rest.load(Ordering::Relaxed);
         wakers.iter().for_each(|waker| waker.wake(next_tick(beat, waker.phase)));
     }
 

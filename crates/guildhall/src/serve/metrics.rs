@@ -59,6 +59,10 @@ const GAUGES: &[(&str, &str)] = &[
     ("group_memory_bytes", "What all groups count for in memory."),
     ("group_memory_limit_bytes", "What all groups may count for in memory."),
     ("groups", "Groups governed."),
+    (
+        "link_queue_seconds",
+        "How long the logs' calls wait in the network. Over 0.1, the link is full.",
+    ),
     ("disputed_groups", "Groups with a rival branch, which their owner must settle."),
     ("held_groups", "Groups that nobody can read or write until they are reopened."),
     ("log_applied_entries", "Entries of the log that this replica has applied."),

@@ -31,6 +31,7 @@ pub fn start(replica: &Arc<Replica>, shard: &Shard) {
     replica.spawn(rewrite_files(shard.clone()));
     replica.spawn(sweep::run(shard.clone()));
     replica.spawn(retention::enforce(shard.clone()));
+    replica.spawn(crate::full_link::watch(replica.clone(), shard.clone()));
 }
 
 /// All the work that changes the store's files of its own accord.

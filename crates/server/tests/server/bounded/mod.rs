@@ -8,6 +8,7 @@ pub mod disk_shares;
 pub mod disk_turns;
 pub mod fatal_copies;
 pub mod floods;
+pub mod full_links;
 pub mod gathered_checks;
 pub mod greed;
 pub mod growth;
