@@ -17,7 +17,7 @@ const STRETCH_MAX: f64 = 12.0;
 /// The inverse of one timer's weight in the average.
 const SPAN: u32 = 8;
 /// A queue that has been seen counts for so many more round trips, about 5 s. Load that gives way to
-/// it comes back, and must not find the waits short again.
+/// it comes back, and must not be turned away.
 const TRIPS_KEPT: usize = 20;
 /// A call and its answer wait for a processor about so many times.
 const WAKINGS: u32 = 4;
@@ -111,7 +111,7 @@ impl Delays {
     }
 
     pub fn stretch(&self, wait: Duration) -> Duration {
-        let by_network = self.longest_trip().div_duration_f64(ROUND_TRIP_FREE);
+        let by_network = self.round_trip.div_duration_f64(ROUND_TRIP_FREE);
         self.stretch_by_timers(wait).max(wait.mul_f64(by_network.min(STRETCH_MAX)))
     }
 

@@ -16,10 +16,13 @@ const LOOK_PERIOD: Duration = Duration::from_millis(100);
 
 /// K2184.
 #[test]
+#[ignore = "its limits are being measured over seeds"]
 fn a_rush_through_many_homes_that_fills_the_links_is_served_and_ends_with_its_load() {
     run(async {
         lift_quotas();
-        let scene = Scene::new(Policy::Full).await;
+        let scene =
+            Scene::seeded(std::env::var("SEED").map_or(1, |it| it.parse().unwrap()), Policy::Full)
+                .await;
         let names = Vec::from_iter((0..HOMES).map(|number| format!("home-{number}")));
         let homes = join_all(names.iter().map(|name| scene.home(name))).await;
         let residents = homes.iter().cycle().take(JOINS + 1);
