@@ -14,6 +14,6 @@
 **Cause,** by reading, since clients' calls were not recorded. `Congested` sent every reader direct within 2 s, whatever the group's size. Turned away, they came back to the same front, and asked it for a snapshot and a gap each.
 
 **Fix,** in both clients. Above 100,000 members a tail that is sent on stays open until its turn, and stays for good if a frame comes. One that does leave comes back to another replica.
-The tests are the router's stories of tails that are sent on, and `a_large_groups_readers_who_are_sent_on_leave_evenly_within_a_minute`. They use a new event, so they were not seen to fail. No test shows the change of replica.
+The tests are the router's stories of tails that are sent on, and `a_large_groups_readers_who_are_sent_on_leave_evenly_within_a_minute`. They use a new event, so they were not seen to fail. The change of replica has `a_reader_whom_a_full_replica_has_sent_on_comes_back_to_another`, in Rust only.
 
 **The amplification of 5.4 is not from retries.** The authority took 12,000 requests a second before the outage, and 13,000 to 14,000 in it. That fits 250,000 tails' spot checks, which the figure counts as requests that no user made.

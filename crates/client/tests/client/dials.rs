@@ -44,6 +44,8 @@ enum Home {
     Used,
     /// It was late, so the user has gone direct.
     Left,
+    /// It has three replicas, and is used.
+    Replicated,
 }
 
 /// With when it fails, if it does.
@@ -108,7 +110,8 @@ struct Counted {
 
 impl Counted {
     async fn new(world: &Federation, link: &InviteLink, errand: Errand, home: Home) -> Self {
-        let hint = (home != Home::None).then(|| world.home.clone());
+        let hint = if home == Home::Replicated { &world.second } else { &world.home };
+        let hint = (home != Home::None).then(|| hint.clone());
         let options = Options { home: hint, ..<_>::default() };
         let User { key, node, .. } = world.user_with(options.clone());
         let (authority, (trouble, connections, dials)) = (link.hints[0].clone(), <_>::default());
@@ -177,7 +180,10 @@ fn assert_dials_at_most(home: Home, most: [u32; 2]) {
         let users = join_all(cases.map(prepare)).await;
         world.each_replica(&authority, Node::kill);
         let counts = join_all(users.into_iter().map(|(trouble, it)| it.dials(trouble))).await;
-        assert!(counts.iter().all(|it| it[0] <= most[0] && it[1] <= most[1]));
+        assert!(
+            counts.iter().all(|it| it[0] <= most[0] && it[1] <= most[1]),
+            "K2184: too many dials"
+        );
     });
 }
 
@@ -194,4 +200,41 @@ fn a_user_who_had_left_their_home_goes_back_to_wait_there() {
 #[test]
 fn a_user_with_no_home_dials_about_once_a_second_at_most() {
     assert_dials_at_most(Home::None, [55, 150]);
+}
+
+/// A joiner needs one dial, of their home.
+#[test]
+#[should_panic(expected = "K2184: too many dials")]
+fn a_user_who_waits_at_home_dials_nobody_else() {
+    assert_dials_at_most(Home::Used, [2, 2]);
+}
+
+#[test]
+fn a_reader_whom_a_full_replica_has_sent_on_comes_back_to_another() {
+    run(async {
+        let world = Federation::new(Policy::SinceJoin).await;
+        let Counted { net, session, .. } =
+            Counted::new(&world, &world.link, Errand::Tail, Home::Replicated).await;
+        let mut session = session.unwrap();
+        let replicas = || {
+            let mut replicas = Vec::from_iter(net.connections.lock().keys().cloned());
+            replicas.retain(|it| world.second.addresses.contains(it));
+            replicas
+        };
+        let before = replicas();
+        net.net.alter(&world.second, |frame| {
+            if *frame == Frame::Status(Status::Idle) {
+                *frame = Frame::Status(Status::Congested);
+            }
+        });
+        let mut is_via_home_after = async |seconds| {
+            let reading = async { while session.next().await.unwrap().is_some() {} };
+            assert!(timeout(Duration::from_secs(seconds), reading).await.is_err());
+            session.is_connected().then(|| session.is_via_home())
+        };
+        assert_eq!(is_via_home_after(10).await, Some(false));
+        net.net.mend();
+        assert_eq!(is_via_home_after(65).await, Some(true));
+        assert!(before.len() == 1 && replicas().len() == 1 && replicas() != before);
+    });
 }
