@@ -9,9 +9,9 @@ Through 30 kills, a power cut and a restore, it answered each of 215 commands on
 
 | Where the manual failed | Now |
 |---|---|
-| Nothing said how an app follows channels. `texts` does not tell of a new one, and a newly followed one starts with a screen: the bot missed 20 of 70 commands there. | `apps.md` says both. The behaviour is as it was. |
-| `retract GROUP --all` was said to take all one's messages, and leaves those in channels. | Says "that one stream" |
-| Where a pass's key comes from. The page shows a newcomer none. | Said in `cli.md`, the guide and `web.md` |
+| Nothing said how an app follows channels. `texts` does not tell of a new one, and a newly followed one starts with a screen: the bot missed 20 of 70 commands there. | `apps.md` says both. The behaviour was mended later (K2300). |
+| `retract GROUP --all` was said to take all one's messages, and leaves those in channels. | Mended later (K2301) |
+| Where a pass's key comes from. The page shows a newcomer none. | Said in `cli.md`, the guide and `web.md`. The page now shows it (K2302). |
 | `invite list` calls a lasting link "the group's own". Python has no `Stopped`. `channel rename` was missing, and two channels can share a name. | Said |
 
 ## Trying to fork a group
