@@ -11,6 +11,7 @@ import { launch, type Page } from "puppeteer-core";
 import { type Cluster, findProgram, startCluster } from "../../clients/typescript/test/cluster.js";
 import { reservePort } from "../../clients/typescript/test/ports.js";
 import { findBrowser } from "./browser.js";
+import { firstTrouble, recordHomeCalls } from "./home-troubles.js";
 
 const directory = mkdtempSync(join(tmpdir(), "guildhall-front-"));
 const config = ["--config", join(directory, "guildhall.toml")] as const;
@@ -69,6 +70,7 @@ for (const [browser, variable] of [
       const page = await running.newPage();
       page.setDefaultTimeout(60_000);
       page.on("pageerror", (error) => errors.push(error));
+      await recordHomeCalls(page);
       await page.goto(address);
       return page;
     };
@@ -93,7 +95,10 @@ for (const [browser, variable] of [
     await page.locator(".withheld").wait();
     const called = await page.evaluate(() => performance.getEntriesByType("resource").map((entry) => entry.toJSON()));
     const calls = called.map((it) => `${it.name} from ${it.startTime | 0} ms, first byte at ${it.responseStart | 0}`);
-    assert.deepEqual([...new Set(called.map(({ name }) => new URL(name).origin))], [url], calls.join("\n"));
+    // A page goes around a home that is late or cut off, as a busy machine can make it. Until then it calls nobody else.
+    const trouble = await firstTrouble(page);
+    const unexcused = called.filter(({ name, startTime }) => startTime < trouble || !name.endsWith("/v1/client"));
+    assert.deepEqual([...new Set(unexcused.map(({ name }) => new URL(name).origin))], [url], calls.join("\n"));
 
     const bookmark = await page.evaluate(() => location.href);
     await page.browser().close();
