@@ -156,9 +156,9 @@ def invite(user: str, *words: object) -> str:
 
 
 def first_commits(user: str, link: str) -> Rows:
-    """Joins. From 0.6.0 on the first screen leaves commits out, so a run begins at each head."""
+    """Joins. From 0.5.0 on the first screen leaves commits out, so a run begins at each head."""
     lines = do(user, "join", link, "--as", user)
-    if OLD_VERSION < "0.6.0":
+    if OLD_VERSION < "0.5.0":
         return [it for it in lines if "kind" in it]
     heads = {(it["stream"], it["head"]) for it in lines[0]["streams"]}
     commits = [it for place in PLACES for it in do("ada", "history", place)]
