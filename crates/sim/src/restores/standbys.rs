@@ -128,12 +128,11 @@ impl Run {
             dice.pause(0..3000).await;
         }
         let old = self.authority();
-        // A target that has inherited itself as the witness may still be one of two.
-        let is_old = |it: &Arc<Operator>| Arc::ptr_eq(it, &old);
-        let mut witness = self
-            .witness()
-            .await
-            .filter(|it| !is_old(it) && !first_witness.as_ref().is_some_and(is_old));
+        // A witness that has just changed may still be one of two, or not have heard the authority yet.
+        let is_settled =
+            |it: &Arc<Operator>| first_witness.as_ref().is_none_or(|first| Arc::ptr_eq(first, it));
+        let mut witness =
+            self.witness().await.filter(|it| !Arc::ptr_eq(it, &old) && is_settled(it));
         // A server of one replica cannot tell its old disk from its present one.
         let restored = witness
             .clone()
@@ -299,7 +298,13 @@ impl Run {
                     }
                 }
             }
-            if witness.is_none() && refusals.load(Relaxed) >= 2 {
+            // A handoff that was released has ended the appointment, so its witness has no say.
+            let is_handed =
+                chain.current().server == hint.server && chain.current().copied.is_none();
+            if (witness.is_none() || is_handed) && refusals.load(Relaxed) >= 2 {
+                if witness.is_some() {
+                    self.cast.stage.record.count("standby: a handoff has lost its source");
+                }
                 self.cast.stage.record.count("standby: a rescue risks a fork");
                 return Ok((owner.rescue_risking_fork(Some(hint)).await?, true));
             }
