@@ -1,5 +1,6 @@
 //! One history: a position has one commit, during a handoff and after it.
 
+mod after_handoffs;
 mod beaten_links;
 mod carriers;
 pub mod false_peers;

@@ -1,0 +1,42 @@
+//! A former source can be named as the standby after a handoff that met a crash.
+
+use guildhall_protocol::Policy;
+use guildhall_server::Config;
+use guildhall_testhost::Uplink;
+
+use crate::harness::*;
+use crate::stage::*;
+
+/// A group, its standby, and its server's witness.
+async fn witnessed() -> (Scene, Site, Site) {
+    let config = Config { witness: Some(config("witness", 1).hint()), ..config("first", 3) };
+    let scene = Scene::configured(1, config, Policy::Full).await;
+    let (witness, standby) = (scene.home("witness").await, scene.site("standby").await);
+    scene.owner.set_standby(Some(&standby.hint())).await.unwrap();
+    sleep(seconds(15)).await;
+    assert_eq!(scene.owner.standby().await.unwrap().unwrap().witness, Some(witness.key()));
+    (scene, standby, witness)
+}
+
+#[test]
+#[should_panic(expected = "K2351: it refuses")]
+fn a_source_that_was_lost_late_in_a_handoff_becomes_the_standby_of_the_rescued_group() {
+    run(async {
+        let (scene, standby, _witness) = witnessed().await;
+        let far = Uplink { delay: ms(40), ..Uplink::default() };
+        scene.world.set_uplink(&scene.first.config.replicas, far);
+        let wait = order(&scene, &standby);
+        while !scene.first.is_in_phase("released") {
+            sleep(ms(1)).await;
+        }
+        wait.abort();
+        part(&scene, &scene.first, &standby);
+        scene.first.crash_all();
+        scene.owner.rescue(None).await.unwrap();
+        scene.world.heal();
+        scene.first.start_all().await;
+        sleep(seconds(120)).await;
+        scene.say("rescued").await;
+        scene.owner.set_standby(Some(&scene.first.hint())).await.expect("K2351: it refuses");
+    });
+}
