@@ -52,3 +52,5 @@ What stands in the way is a `Removal`, which no member signs.
 | Leave the circle out of its cuts until it is level, and judge it then | Sound, and never stuck. Every rule for a whole copy, a spare and a promise would need that exception, and handoffs must carry the parcels. |
 
 The last is the one to build.
+
+It was left out of 0.7.0, since it changes what a whole cut is, on which every rescue and handoff rests. Nothing of it is built.

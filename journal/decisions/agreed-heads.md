@@ -38,3 +38,21 @@ It sends six frames for each publication, where the log's round has eight messag
 
 Not tried, on top of [the beat](the-logs-pipeline.md), which makes publications rarer under load: have only voters send sums, and have a feed that waits take its next turn in place of a task.
 It changes the timing of every test of the server, so it needs a whole run of them and of the simulation.
+
+## A second look, on top of the beat
+
+[The patch](agreed-heads.patch) is the same design for 0.7.0, and keeps four times as many sums, so that a replica which lags by a second still finds its own. Its five tests passed, among them the expected failure, shortly before it was rebased. It was not built again after that.
+
+**It is still left out, and K67 stays open.** The reason is no redesign, and nothing that failed. The whole suite and the simulation were not run with it, and it moves the draws of every test. Two runs of `smoke` with an unoptimized build were void, so there is no new figure for processor time.
+
+| What it costs | How that is known |
+|---|---|
+| Half a round trip between replicas for each join or write at a follower | Its test, on simulated time |
+| Six small frames for each publication. The beat bounds those at about 1,500 a second for a log. | Arithmetic. An overloaded authority's links are what fills first. |
+| With one replica down, every answer waits for the other's applying, and so for its checkpoints | By reading. Today a slow follower need only sync. |
+
+| Cheaper, on paper | Why it is no fix |
+|---|---|
+| Agree only after a start or a refill | It costs nothing under load, and covers a damaged checkpoint. But it misses what goes wrong while a replica runs, which is K67. |
+| Send the sum with the log's next message | No frames, but each answer would wait a further beat, and an idle log would need a round for it. |
+| Listen to one fellow only | Half the frames. Each death of that one would stall answers until it is noticed. |
