@@ -13,6 +13,8 @@ pub struct Witness {
     nonce: Nonce,
     has_heard_authority: bool,
     has_heard_standby: bool,
+    /// It had heard the standby when it was doubted, so a rescue may rest on it.
+    was_paired: bool,
     words: Vec<Attempt>,
     is_dismissed: bool,
     /// The latest that has asked for a lease.
@@ -26,6 +28,7 @@ impl Witness {
             nonce,
             has_heard_authority: false,
             has_heard_standby: false,
+            was_paired: false,
             words: Vec::new(),
             is_dismissed: false,
             seat: 0,
@@ -36,7 +39,8 @@ impl Witness {
     /// standby has echoed that, which one that has rescued never does.
     #[must_use]
     pub fn doubted(self, nonce: Nonce) -> Self {
-        Self { nonce, has_heard_standby: false, ..self }
+        let was_paired = self.was_paired || self.has_heard_standby;
+        Self { nonce, has_heard_standby: false, was_paired, ..self }
     }
 
     /// The row after `question`.
@@ -99,8 +103,29 @@ impl Witness {
             && match question {
                 Question::Fence { .. } => true,
                 // The authority may have handed the group on.
-                Question::Renew { .. } => self.is_dismissed || !self.has_heard_standby,
+                Question::Renew { .. } => {
+                    self.is_dismissed || !(self.has_heard_standby || self.was_paired)
+                }
                 Question::Peek | Question::Terms { .. } => false,
             }
     }
+}
+
+/// K2201
+#[test]
+fn a_doubted_row_outlasts_the_questions_of_a_server_that_has_handed_the_group_on() {
+    let renew = Question::<()>::Renew { standing: Standing::Serving, echo: Some(1), seat: 0 };
+    let fence = |nonce, attempt| Question::<()>::Fence {
+        asker: 0,
+        attempt,
+        release: Vec::new(),
+        echo: Some(nonce),
+        seat: 0,
+    };
+    let unpaired = Witness::new(1).handle(&renew);
+    assert!(unpaired.ends_with(&renew) && unpaired.clone().doubted(2).ends_with(&renew));
+    let (row, rescue) = (unpaired.handle(&fence(1, None)).doubted(2), fence(2, Some(7)));
+    assert!(!row.ends_with(&renew) && !row.clone().doubted(3).ends_with(&renew));
+    let word = Answer::Words { attempts: vec![7], are_binding: true };
+    assert_eq!(row.handle(&rescue).answer(&rescue), word);
 }
