@@ -99,8 +99,10 @@ impl Group {
     /// Submitting an entry again gives its first receipt, until its deadline. They are
     /// committed in their order, and in none with those of other calls.
     pub async fn submit(&self, entries: Vec<Addressed>) -> Result<VerifiedVerdicts, Error> {
-        let submitted = self.submit_keeping(entries, Order::Kept).await;
-        let (mut verdicts, entries) = self.withdrawing(submitted).await?;
+        let (mut verdicts, entries) = match self.submit_keeping(entries, Order::Kept).await {
+            Ok(answered) => answered,
+            Err(error) => return Err(self.settle_failure(error).await),
+        };
         // Only the first entry of a request is taken if its seal does not open.
         while let rest @ [_, ..] = &entries[verdicts.results().len()..] {
             match self.send_entries(rest.to_vec(), Order::Kept).await {

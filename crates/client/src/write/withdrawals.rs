@@ -1,5 +1,6 @@
 //! Finding out for sure that a write which a block or a quota has turned away is not saved.
 
+use futures::future::BoxFuture;
 use guildhall_protocol::verify::Lie;
 use guildhall_protocol::{Addressed, Operation, Refusal};
 
@@ -8,21 +9,15 @@ use crate::question::Routing;
 use crate::{Error, Group};
 
 impl Group {
-    /// Passes `outcome` on. A block or a quota speaks for no copy that a home or another replica has,
-    /// so it takes the place of an unknown outcome only once the entries are withdrawn.
-    pub(super) async fn withdrawing<T>(&self, outcome: Result<T, Error>) -> Result<T, Error> {
-        match outcome {
-            Err(Error::OutcomeUnknown { entries, cause })
-                if matches!(*cause, Error::Blocked { .. } | Error::OverQuota { .. }) =>
-            {
-                // Boxed, because few writes get this far.
-                Err(match Box::pin(self.withdraw(&entries)).await {
-                    true => *cause,
-                    false => Error::OutcomeUnknown { entries, cause },
-                })
-            }
-            outcome => outcome,
-        }
+    /// What to tell of a write that has failed. A block or a quota speaks for no copy that a home or another
+    /// replica has, so it takes the place of an unknown outcome only once the entries are withdrawn.
+    /// Boxed, because few writes get this far.
+    pub(super) fn settle_failure(&self, error: Error) -> BoxFuture<'_, Error> {
+        Box::pin(async move {
+            let Error::OutcomeUnknown { entries, cause } = &error else { return error };
+            let is_policy = matches!(**cause, Error::Blocked { .. } | Error::OverQuota { .. });
+            if is_policy && self.withdraw(entries).await { error.cause() } else { error }
+        })
     }
 
     async fn withdraw(&self, entries: &[Addressed]) -> bool {

@@ -138,8 +138,12 @@ impl Writer {
                 verdict.await
             }
         };
-        let verdict = verdict.expect("a place is left only with a verdict, or by its owner");
-        self.group.withdrawing(verdict).await
+        let settling = match verdict.expect("a place is left only with a verdict, or by its owner")
+        {
+            Ok(receipt) => return Ok(receipt),
+            Err(error) => self.group.settle_failure(error),
+        };
+        Err(settling.await)
     }
 
     /// The next request leaves from a task of its own, so that calls made at once share it.
