@@ -304,7 +304,12 @@ fn a_move_that_the_home_cannot_be_told_of_changes_nothing() {
     assert_eq!(phone.ok("home show"), bob.laptop.ok("home show"));
     phone.ok(&format!("join {}", bob.link));
     start(&mut bob.home);
-    bob.laptop.with(&bob.phrase, "key replace", 0);
+    // A home that is back may hear of the join before it has the group's chain, and then says to repeat.
+    eventually("the key is replaced", || {
+        let (code, _, errors) = bob.laptop.run("key replace", bob.phrase.as_bytes());
+        assert!(code == 0 || errors.contains("does not know the group"), "{code}: {errors}");
+        code == 0
+    });
     assert!(is_shut_out(&phone), "K1113: the stolen phone still reads");
 }
 
