@@ -119,3 +119,8 @@ The typical join is within twice its limit. It spends its excess in the last ste
 Nine in ten of the slowest were in `asia`, and none dialled twice. A lost packet on a trunk of 220 ms is the likely cause, and some of those homes' machines lost half their time to their hosts.
 
 Through the outage, joins at healthy homes took 400 ms more (K2181). **783 resumes and returns missed their 30 s** (K2186). Most of the examples began 20 s after the provider had come back. Its largest home's joins had a median of 3 to 7 s, and a p99 of up to 27. Three of the authority's replicas held 14,000 connections each, at a quarter of the size.
+
+## The whole again
+
+K2184 was traced to the authority's full links, and mended on both sides with one machine's narrow links. Does the whole now get through its rush, its handoff and the outage, and lose nothing? What is its number?
+One machine cannot say, since the crowd that did the harm had a thousand homes and 300,000 tails. A quarter cannot, since it never collapsed. The small servers get 144 machines, since the quarters showed that more than 25 replicas fill one.
