@@ -16,9 +16,7 @@ pub(crate) const COST: usize = 8;
 pub(crate) const PLACES_MAX: usize = 512 * COST;
 /// With fewer, joins would wait behind returns whenever tails keep the processors busy.
 const PLACES_MIN: usize = 96 * COST;
-/// Opens may not be what fills the link, so there are fewer than that only as its queue grows past this,
-const LONG_QUEUE: Duration = LINK_FULL.saturating_mul(2);
-/// and never fewer than so many.
+/// Opens may not be what fills a link, so that number falls only as its queue grows, and no further than this.
 const PLACES_MIN_ON_FULL_LINK: usize = 16 * COST;
 /// Where an open takes longer even among few, only large batches make up for that, and none is late.
 const SLOW: Duration = Duration::from_millis(25);
@@ -75,7 +73,7 @@ impl Concurrency {
                 true => places.min(taken).saturating_sub(COST / 4),
                 false => places + COST / 8,
             };
-            let least = PLACES_MIN as f64 * LONG_QUEUE.div_duration_f64(open.link.lately).min(1.0);
+            let least = PLACES_MIN as f64 * LINK_FULL.div_duration_f64(open.link.lately);
             return places.clamp(PLACES_MIN_ON_FULL_LINK.max(least as usize), PLACES_MAX);
         }
         let places = match (open.lag > BUSY, is_late) {
