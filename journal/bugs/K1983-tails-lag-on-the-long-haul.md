@@ -18,6 +18,6 @@ Loss delays writes at random, which makes no run.
 | Seed 1799563937 | 2,465 | 140 |
 | Seed 77 | 827 | 133 |
 
-**Cost.** A link whose queue holds under 60 ms is not found, and a full one has that queue once in 30 s. See [K2081](K2081-a-narrow-link-drops-more.md).
+**Cost.** A link whose queue holds under 60 ms is not found, and a full one has that queue every 30 to 60 s. See [K2081](K2081-a-narrow-link-drops-more.md).
 
 **Test.** `readers_who_are_busy_together_and_lose_packets_get_all_of_a_wide_link`, in `flow/src/link_rate.rs`.

@@ -18,7 +18,7 @@ Now each replica holds its own batch until the next multiple of the period on th
 | The runtime's timers | They round twice, and are 0 to 2 ms late, so the replicas would miss each other. On Linux a beat is a kernel timer. |
 | A period by the rate of commands: 8 ms from 4,000 a second | Tried. Three full cores had 3,300, rounds outlasted the 4 ms, and the log still took an eighth of them. The period now follows how long rounds take. |
 
-Only users' writes and reads wait, and only while the log has 640 a second and some of them overlap. A handoff's steps never do. Nor do replicas that are 4 ms apart or more.
+Only users' writes and reads wait, and only while the log has 640 a second and some of them overlap. A handoff's steps never do. Nor do replicas that are 4 ms apart or more. Joins [wait only when they are many](../bugs/K2187-joins-on-a-long-haul-are-slower.md).
 
 ## Figures
 

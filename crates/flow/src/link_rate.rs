@@ -34,7 +34,7 @@ const TRIAL: (u32, Duration) = (32, Duration::from_secs(2));
 const WAY_KEPT: Duration = Duration::from_secs(300);
 /// On a full link the rate falls to this part of what was sent.
 const CUT: f64 = 0.8;
-/// While it holds something back, it grows by this part in each second, times the seconds since the cut.
+/// While it holds something back and no queue forms, it grows by this part in each second, times the seconds since the cut.
 const GROWTH: f64 = 0.6;
 const GROWTH_MAX: f64 = 4.0;
 /// What waits always has this many bytes a second.
@@ -102,6 +102,11 @@ impl Runs {
     fn end_trial(&mut self) -> bool {
         let (in_time, all) = std::mem::take(&mut self.tally);
         all >= TRIAL.0 && in_time * 10 < all
+    }
+
+    /// Whether a telling run may have begun.
+    fn is_forming(&self) -> bool {
+        self.run.0 >= self.telling() / 4
     }
 
     fn telling(&self) -> u32 {
@@ -187,8 +192,8 @@ impl LinkRate {
     /// Notes whether the link has no queue, as far as is known. A connection that begins behind one takes
     /// that for a part of its own way.
     pub fn began(&self, now: Instant) -> Began {
-        let was_clear = self.late.run.0 < self.late.telling() / 4
-            && self.overdue.run.0 < self.overdue.telling() / 4
+        let was_clear = !self.late.is_forming()
+            && !self.overdue.is_forming()
             && self.limit.is_none_or(|it| now > it.cut_at + 4 * METER);
         Began { at: now, was_clear }
     }
@@ -227,8 +232,10 @@ impl LinkRate {
             let least = rate.min(self.mean_per_s(now)) / 2.0;
             self.limit = Some(Limit { rate, cut_at: now, proven: (least, now) });
             (self.late.run.0, self.overdue.run.0) = (0, 0);
-        } else if let Some(limit) =
-            self.limit.as_mut().filter(|_| !is_overdue && self.paid_at > now)
+        } else if !is_overdue
+            && self.paid_at > now
+            && !self.late.is_forming()
+            && let Some(limit) = &mut self.limit
         {
             let growth = (GROWTH * (now - limit.cut_at).as_secs_f64()).min(GROWTH_MAX);
             limit.rate *= 1.0 + growth * since.min(METER).as_secs_f64();
@@ -361,6 +368,20 @@ mod tests {
             assert!(carried > 0.95 * 1.6e6, "{carried} of {link}");
             assert!(longest < Duration::from_millis(40), "{longest:?} at {link}");
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "K2081: the queue is long before a limit is found")]
+    fn the_first_crowd_on_a_narrow_link_keeps_its_queue_short_too() {
+        let crowd = |step, waiting| match step {
+            150_000..150_080 => waiting + 10,
+            _ => waiting + u32::from(step % 100 == 0),
+        };
+        let (_, longest) = offer_in_turn(10e6, crowd, |_| Duration::ZERO);
+        assert!(
+            longest < Duration::from_millis(40),
+            "K2081: the queue is long before a limit is found: {longest:?}"
+        );
     }
 
     #[test]
