@@ -16,4 +16,7 @@
 **Fix,** in both clients. Above 100,000 members a tail that is sent on stays open until its turn, and stays for good if a frame comes. One that does leave comes back to another replica.
 The tests are the router's stories of tails that are sent on, and `a_large_groups_readers_who_are_sent_on_leave_evenly_within_a_minute`. They use a new event, so they were not seen to fail. The change of replica has `a_reader_whom_a_full_replica_has_sent_on_comes_back_to_another`, in Rust only.
 
+**It was not reproduced small.** `crowded-home.toml` with a million members was played with both clients, on a machine so busy that every run was void. Side by side, the old one had 8 late visits and the new one 14, and the new one's tails lagged more: 21.6 s against 14.3 at p99.
+With the generator 6 and 10 s late that shows nothing. But a link that is truly too narrow now sheds its readers more slowly, and that cost is not measured.
+
 **The amplification of 5.4 is not from retries.** The authority took 12,000 requests a second before the outage, and 13,000 to 14,000 in it. That fits 250,000 tails' spot checks, which the figure counts as requests that no user made.

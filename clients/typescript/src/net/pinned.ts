@@ -205,7 +205,8 @@ function probe(connection: Connection, session: http2.ClientHttp2Session): void 
     const before = read;
     read = session.socket.bytesRead;
     if (read > before) timer.refresh();
-    else session.destroy();
+    // A session whose socket is stuck never reports its close.
+    else connection.closing.abort();
   }, PING_LIMIT_MS).unref();
   session.ping(() => {
     clearTimeout(timer);
