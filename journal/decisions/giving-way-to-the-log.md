@@ -57,16 +57,17 @@ On simulated time, 40 homes bring 150 joins a second for 8 s, beside ten message
 Without the ticks it is worse than with nothing: opens then give way to flushes, which give way to nobody. So the least number of places now falls only as the queue grows.
 The homes' changes gain nothing at this size, where nobody is refused. They rest on the run's counts, and on tests of their own. The gaps between handshakes are not simulated.
 
-That seed was a kind one. These are four seeds of the final build:
+One seed says little, since a run either tips or does not. These are four seeds of the final build:
 
 | The least number of places | All are in after, s | Down for, s | Dials |
 |---|---|---|---|
+| Nothing gives way: the log's measure is switched off | 15, 29, 43, 15 | 2.4, 24.0, 60.7, 7.0 | 173 to 1,590 |
 | 96 up to a queue of 0.2 s, and less in proportion | 25, 18, 34, 17 | 11.8, 3.0, 11.8, 4.0 | 110 to 1,265 |
 | **96 at 0.1 s, and less in proportion** | **24, 16, 25, 18** | **4.7, 0, 2.1, 4.3** | **93 to 153** |
 | The same, by the square | 16, 25, 31, 18 | 0.1, 2.2, 5.9, 0.2 | 97 to 158 |
 | Always 16 | 16, 24, 25, 24 | 0.1, 2.1, 1.9, 0.2 | 128 to 180 |
 
-The last three differ little here. The one chosen serves most on a wide link whose queue has another cause. The links would let all in after about 12 s, so goodput is a half to three quarters of theirs, and it swings.
+Where a run does not tip anyway, giving way costs time: 24 s for 15. The last three differ little here. The one chosen serves most on a wide link whose queue has another cause. The links would let all in after about 12 s, so goodput is a half to three quarters of theirs, and it swings.
 Elections that remembered a queue made a failover take 1.3 s, four seconds after a slow link had cleared. So only refusals remember it.
 
 With links of 400 packets a second for 60 homes, the first build's replicas were down for 47 s in place of 165, and all were in after 53 s in place of 94. So **a link can still be too narrow.**
@@ -77,6 +78,9 @@ With links of 400 packets a second for 60 homes, the first build's replicas were
 
 **It does not show the mend.** At 2,500 packets a second the first builds went down too, in four runs of four, after 23 to 33 s. The machine had a load of 220 to 600 on 32 cores, so its homes were starved and their users left them.
 Users' dials then came to over half of the packets, which no server can hold back. In the one pair that was played to the end, the new build served again at 61 s, and with its changes switched off it did not by 63.
+
+With both sides' mends, at `3df2e46d` and a load of 150 to 380, it served about 550 opens a second for 17 s, and was down from 33 s. With fronts at the authority it was the same.
+There users began to dial while the link still had room, so neither run is fair. Dials then rose from 20 to 600 a second at each replica. **It has not been played on a quiet machine.**
 
 ## Left
 

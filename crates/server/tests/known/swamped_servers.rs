@@ -40,6 +40,6 @@ fn joins_at_four_times_a_servers_capacity_open_no_more_connections_than_in_calm(
 #[test]
 #[should_panic(expected = "K2184: a rush takes the logs down")]
 fn a_rush_through_homes_leaves_the_logs_serving_however_narrow_the_links() {
-    let seen = run(NarrowRush { homes: 30, joins_per_s: 40, packets_per_s: 250 }.play());
+    let seen = run(NarrowRush { homes: 30, joins_per_s: 40, packets_per_s: 250 }.play(1));
     assert!(seen.down < seconds(12), "K2184: a rush takes the logs down: {seen:?}");
 }

@@ -28,9 +28,9 @@ pub struct RushOutcome {
 }
 
 impl NarrowRush {
-    pub async fn play(self) -> RushOutcome {
+    pub async fn play(self, seed: u64) -> RushOutcome {
         lift_quotas();
-        let scene = Scene::new(Policy::Full).await;
+        let scene = Scene::seeded(seed, Policy::Full).await;
         let names = Vec::from_iter((0..self.homes).map(|number| format!("home-{number}")));
         let homes = join_all(names.iter().map(|name| scene.home(name))).await;
         let residents = homes.iter().cycle().take((SPAN_S * self.joins_per_s) as usize + 1);
