@@ -124,3 +124,6 @@ Through the outage, joins at healthy homes took 400 ms more (K2181). **783 resum
 
 K2184 was traced to the authority's full links, and mended on both sides with one machine's narrow links. Does the whole now get through its rush, its handoff and the outage, and lose nothing? What is its number?
 One machine cannot say, since the crowd that did the harm had a thousand homes and 300,000 tails. A quarter cannot, since it never collapsed. The small servers get 144 machines, since the quarters showed that more than 25 replicas fill one.
+
+With packets of 1,500 bytes a tunnel carries about 50,000 a second, which is far less than a real machine's link. One machine already shows that a crowd's dials can still fill so narrow a link for good, so a second run with them would add little.
+Servers therefore get packets of 9,000 bytes among themselves, and users keep 1,500. **So this run cannot show that the mends alone end the collapse.**
