@@ -5,7 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { configOf, type Replica, restartAll, type Server } from "./cluster.js";
 import type { Dice } from "./dice.js";
 import { erase, FAULTS, nameStandby, type Owned, wholeAsOf } from "./faults.js";
-import { cut, hasOwnNetwork, ipsOf } from "./network.js";
+import { cut, hasOwnNetwork, ipsOf, wasCutSince } from "./network.js";
 import { must, repeated, run } from "./program.js";
 import { type Note, now } from "./record.js";
 
@@ -120,14 +120,21 @@ export class Disasters {
 
   /** Gives a time before which the standby says that it has everything. */
   private async standBy(standby: Server): Promise<number> {
-    const { owned, dice } = this;
+    const [{ owned, dice }, named] = [this, now()];
     await despiteCuts(() => nameStandby(owned, standby, this.note));
     await wholeAsOf(owned);
     await FAULTS[dice.pick(["kill", "pause", "wipe"] as const)](dice.pick(standby.replicas), standby, dice);
     await Promise.all(standby.replicas.map((replica) => replica.serving()));
+    // Only a cut may leave a whole copy without a witness, and the manual has the owner look for that.
+    if (wasCutSince(named)) await repeated(() => this.showWitness());
     const start = await wholeAsOf(owned);
     if (start === null) throw new Error("the standby's copy did not become whole");
     return start;
+  }
+
+  private async showWitness(): Promise<void> {
+    const shown = await must("--profile", this.owned.profile, "standby", "show", this.owned.group);
+    if (!/^Witness /m.test(shown)) throw new Error(`the standby has no witness: ${shown}`);
   }
 
   private async orderRescue(standby: Server): Promise<void> {

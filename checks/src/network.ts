@@ -43,13 +43,20 @@ const WAYS = {
   lossy: (...both) => both.map((way) => `${way} numgen random mod 5 == 0 drop`),
 } satisfies Record<string, (out: string, back: string) => string[]>;
 
+const cuts: { end: number }[] = [];
+
+export const wasCutSince = (time: number) => hasOwnNetwork && cuts.some(({ end }) => end > time);
+
 /** Without a network of its own, it cuts nothing. */
 export async function cut(these: string[], those: string[], way: keyof typeof WAYS, meanwhile: () => Promise<unknown>) {
   const nft = (input: string) => hasOwnNetwork && execFileSync("nft", [input]);
   const match = (from: string[], to: string[]) => `ip saddr {${from}} ip daddr {${to}}`;
   const [table, rules] = [`cut${randomBytes(4).toString("hex")}`, WAYS[way](match(these, those), match(those, these))];
   nft(`table ip ${table} { chain input { type filter hook input priority 0; ${rules.join("; ")}; }; }`);
+  const span = { end: Infinity };
+  cuts.push(span);
   await meanwhile().finally(() => nft(`delete table ip ${table}`));
+  span.end = now();
 }
 
 /** Puts a client on one side of a cut, which its address cannot, since all clients share that. */

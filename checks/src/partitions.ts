@@ -79,6 +79,10 @@ async function strike(server: Server, step: string): Promise<void> {
   note({ kind: "fault", what: `${name} in ${step}`, start, end: now() });
 }
 
+async function confirmSilence(): Promise<void> {
+  for (const server of [ember, tower]) await run("server", "confirm", "silence", ...configOf(server));
+}
+
 let running = true;
 
 async function begin(plot: Plot, number: number) {
@@ -182,11 +186,12 @@ for (const until = now() + seconds * 1000; now() < until; ) {
     [isParted, parted.start] = [true, now()];
     // Only the operators' word lets the near side go on without a lease, and so make a second branch.
     await sleep(LEASE_OVER_MS);
-    for (const server of [ember, tower]) await run("server", "confirm", "silence", ...configOf(server));
+    await confirmSilence();
     await Promise.all([
       underWay,
       each((play) => play.plot.isCutShort || play.order()),
-      strike(dice.pick([ember, tower]), "an order"),
+      // A start of all its replicas asks for that word again.
+      strike(dice.pick([ember, tower]), "an order").then(() => sleep(LEASE_OVER_MS).then(confirmSilence)),
       each((play) => play.rescue()),
       strike(frost, "a rescue"),
     ]);
