@@ -13,6 +13,7 @@ mod greedy_users;
 mod healed_splits;
 mod leaving;
 mod leftovers;
+mod moved_replicas;
 mod silent_hints;
 mod slow_phones;
 #[allow(dead_code)]
