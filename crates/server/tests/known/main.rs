@@ -9,6 +9,7 @@
 mod harness;
 
 mod crowds;
+mod damaged_starts;
 mod greedy_users;
 mod healed_splits;
 mod leaving;
