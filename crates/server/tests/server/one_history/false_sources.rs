@@ -483,3 +483,30 @@ fn no_history_has_a_circle_that_names_a_later_tenure_and_no_date_stands_for_one(
         assert_eq!(creation.entry().unwrap().first_tenure(), Some(0));
     });
 }
+
+#[test]
+#[should_panic(expected = "K2354: a replica's state differs")]
+fn replicas_agree_after_a_crash_that_follows_a_false_copy() {
+    run(async {
+        let mut source = Source::new(0).await;
+        source.admit_accomplice();
+        source.offer().await;
+        let (_, slots) = source.streams.values_mut().next().unwrap();
+        let Slot::Full { changes, .. } = &mut slots[1] else { unreachable!() };
+        changes.clear();
+        let answer = source.step(source.copy(usize::MAX, NextStep::Wait)).await;
+        assert!(!matches!(answer, PeerFrame::Yes), "{answer:?}");
+        let site = &source.scene.first;
+        source.scene.chatter(5).await;
+        sleep(seconds(2)).await;
+        // These two replay the run, and the third has a checkpoint from after it.
+        [0, 1].into_iter().for_each(|it| site.crash(it));
+        sleep(seconds(40)).await;
+        site.crash(2);
+        site.start_all().await;
+        // Replicas compare their states only once they have folded it.
+        source.scene.trim_log().await;
+        let differ = Vec::from_iter(site.statuses().into_iter().flat_map(|it| it.diverged_logs));
+        assert!(differ.is_empty(), "K2354: a replica's state differs");
+    });
+}
