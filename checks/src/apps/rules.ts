@@ -124,7 +124,7 @@ export const APP_RULES = {
       for (const history of only(facts, "history")) {
         const { stream, slots } = history;
         const marked = only(facts, "marked").filter((it) => it.user === user && it.stream === stream);
-        const marker = reachOf(facts, history, Math.max(...marked.map(({ position }) => position)));
+        const marker = Math.max(...marked.map(({ position }) => reachOf(facts, history, position)));
         const due = slots.filter((slot) => slot.position > marker && isMessage(slot)).length;
         for (const reader of readers) {
           const said = only(facts, "unread").findLast((it) => it.reader === reader && it.stream === stream);
