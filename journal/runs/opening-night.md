@@ -127,3 +127,7 @@ One machine cannot say, since the crowd that did the harm had a thousand homes a
 
 With packets of 1,500 bytes a tunnel carries about 50,000 a second, which is far less than a real machine's link. One machine already shows that a crowd's dials can still fill so narrow a link for good, so a second run with them would add little.
 Servers therefore get packets of 9,000 bytes among themselves, and users keep 1,500. **So this run cannot show that the mends alone end the collapse.**
+
+## A quarter of the release
+
+The whole was void, so it says little of K2186's mend, which no run on one machine could show either. Do a quarter's deadlines hold now, and have the mends for overload made it worse? The 73 machines and packets of 1,500 bytes are as before, with a new seed.
