@@ -1,6 +1,6 @@
 # K2186: readers are late after a provider's outage
 
-**Traced and mended, but not yet shown on a cluster.** In [a quarter of opening night](../runs/opening-night.md#a-quarter-with-room), 783 resumes and returns took over 30 s, and calm came back only after 113 s.
+**Open in part, with no expected failure.** After the mend [two visits were late](../runs/opening-night.md#a-quarter-of-the-release), and tails lagged more. The mend also promises less, so it is a trade. In [a quarter of opening night](../runs/opening-night.md#a-quarter-with-room), 783 resumes and returns took over 30 s, and calm came back only after 113 s.
 
 **Wrong guess:** that they were the dark provider's, and began after its return. The report's time is the deadline's. By the records, 778 were resumes at the largest home, which was healthy, and began at 105 to 115 s.
 

@@ -1,15 +1,17 @@
 # Opening night
 
-**The whole collapses, and has no number.** A quarter of it has a p99 of 1,159 ms around the switch, which is 3.4 times the limit, and misses deadlines through the outage. Each row is one run.
+**The whole is overloaded from its switch on, collapses in the outage, and has no valid number.** A quarter of it has a p99 of 1,629 ms around the switch, which is 4.8 times the limit, and misses two deadlines. Each row is one run.
 
 | Size | Build | Machines | Join p50; p99 around the switch, ms | Gates |
 |---|---|---|---|---|
 | The limit | | | 205; 340 | |
 | Whole | `c348da2e` | 183 | | Void before time zero |
 | Whole | `889dc763` | 190 | No switch. Nine in ten of the rush never ended. | Void. Deadlines failed. |
+| Whole, with larger packets between servers | `bac35c85` | 245 | 3,326; 21,584 | Void. Deadlines failed, and tails were behind at the end. Nine held. |
 | A quarter | `c348da2e` | 56 | 434; 4,053 | Deadlines failed, and three more by the lab's fault |
 | A quarter | `2431443f` | 56 | 458; 10,351 | Deadlines failed. Ten held. |
 | A quarter | `2431443f` | 73 | 395; 1,159 | Deadlines failed. Ten held. |
+| A quarter | `e3b16cd2` | 73 | 363; 1,629 | Two visits missed their deadline. Ten held. |
 
 The p99 is the report's. The p50 is from the tables, whose window is a little narrower.
 
@@ -93,7 +95,7 @@ What went well: a replica of the ten million held 2.3 GB where it had held 5.4, 
 
 1. **The authority's processor time.** Three quiet cores serve [2,500 joins a second](../decisions/the-logs-pipeline.md) across three replicas. The target adds 10,000 returns and 2,000 commits, and these machines gave each replica about three cores. The profile is flat. Quiet machines might carry it, but that is not measured.
 2. **Overload does not end (K2184), which is the worse fault.** A replica that does not serve signs no word that it is full, so nobody stays at home. Clients have a budget only for calls that were turned away, and not for those that time out or are reset. Both are by reading and from the count of dials. Why the logs stayed unavailable with idle threads is not traced. The likely causes are that their calls share the live threads and the listener with the crowd, and the tunnels' loss.
-   To try first: one budget for all of a client's direct dials, with a long back-off; and a replica that does not serve refuses users before the handshake. `extra/dead-home.toml`, with the authority held to one core, may show it on one machine.
+   [It was the links](../decisions/giving-way-to-the-log.md), and the guess about the threads was wrong. Tried next: one budget for all of a client's direct dials, with a long back-off; and a replica that does not serve refuses users before the handshake. `extra/dead-home.toml`, with the authority held to one core, may show it on one machine.
 3. **Small servers.** Fifty replicas take 3 to 4 cores and 10,000 to 24,000 connections under a light load, since each talks to hundreds of others.
 4. **The lab.** A run costs 340 core-hours, of which the 190 s of play are a quarter. Building the large group takes 5 to 8 minutes.
 
@@ -118,7 +120,7 @@ The number, 10,351 ms, came out worse, and its slowest joins were at homes on fu
 The typical join is within twice its limit. It spends its excess in the last step, where 35 kB need two more round trips of slow start. The authority's machines computed for 19% of the time, and were idle for 61%.
 Nine in ten of the slowest were in `asia`, and none dialled twice. A lost packet on a trunk of 220 ms is the likely cause, and some of those homes' machines lost half their time to their hosts.
 
-Through the outage, joins at healthy homes took 400 ms more (K2181). **783 resumes and returns missed their 30 s** (K2186). Most of the examples began 20 s after the provider had come back. Its largest home's joins had a median of 3 to 7 s, and a p99 of up to 27. Three of the authority's replicas held 14,000 connections each, at a quarter of the size.
+Through the outage, joins at healthy homes took 400 ms more (K2181). **783 resumes and returns missed their 30 s** (K2186). The guess that they were the provider's users [was wrong](../bugs/K2186-readers-are-late-after-an-outage.md). Its largest home's joins had a median of 3 to 7 s, and a p99 of up to 27. Three of the authority's replicas held 14,000 connections each, at a quarter of the size.
 
 ## The whole again
 
@@ -128,6 +130,43 @@ One machine cannot say, since the crowd that did the harm had a thousand homes a
 With packets of 1,500 bytes a tunnel carries about 50,000 a second, which is far less than a real machine's link. One machine already shows that a crowd's dials can still fill so narrow a link for good, so a second run with them would add little.
 Servers therefore get packets of 9,000 bytes among themselves, and users keep 1,500. **So this run cannot show that the mends alone end the collapse.**
 
+245 machines, seed 4102, about 460 core-hours. [The report](opening-night-bac35c85.txt) and [the tables](opening-night-bac35c85.md) have all figures. A first start, with small packets, was given up for this one after 16 machines had run for seven minutes.
+**The run is void:** the lab's clients lacked a socket 23 million times. When that began was not recorded, so it may have made the later rows worse.
+
+| Seconds | What happened | The rush's joins: p50; p99, ms | Never ended: joins; returns |
+|---|---|---|---|
+| 10 to 30 | The source served the whole load, on 4.2 cores and 60 MB/s at its busiest replica | 415; 1,090 from 15 s | None; 0.3% |
+| 30 to 40 | The handoff began. The slowest joins waited 20 s for a first word, nearly all at the largest home. | 482; 21,056 | None; 6% |
+| 40 to 48 | It switched at 40.7 s, with a pause of 2.8 s, and was done after 18 | 2,655; 8,663 | None; 74% |
+| 48 to 80 | The target was short of processors, and put joins first. Its links' queues stayed under 0.13 s. | About 1,100; 11,000 to 13,000 | 0.3%; 83% |
+| 80 to 100 | The provider went dark, with two of five voters. The others' listeners filled, at 13,751 callers. | Never | 51% |
+| 100 to 190 | Replicas were killed. The links' queues reached 5 s, and the logs kept changing leader. | Never | All but three, until 120 s |
+
+**Nothing saved was lost.** The final reading found all of 2.3 million receipts, and the gates of forks, authority, the fold, privacy and doubles held. `no_gaps` failed 52,745 times. Its eight examples are tails that had not caught up by the end, and the rest were not read.
+The target came back at about 198 s, 48 s after the last new load. That is also when the users' delay and loss were taken off, so it is not shown that it would have by itself.
+
+What stands in the way now, in order:
+
+1. **The target cannot carry what the source could.** Its bulk thread took 0.6 to 0.9 cores for 50 s after the handoff began, and the host took over 40% of its first replica's machine. What that thread did was not traced. Returns that wait go direct, and the listeners fill.
+2. **Users' dials still fill the links** once voters are lost (K2184).
+3. The 20 s at the largest home, in the handoff, are not traced.
+4. The lab needs more sockets for a crowd that goes direct.
+
+The lab has a fault of its own here. It looks for the leader to kill on each machine, and when one finds none it takes replica 0. So a second replica was killed, at about 130 s, which the scenario does not ask for.
+
 ## A quarter of the release
 
 The whole was void, so it says little of K2186's mend, which no run on one machine could show either. Do a quarter's deadlines hold now, and have the mends for overload made it worse? The 73 machines and packets of 1,500 bytes are as before, with a new seed.
+
+Seed 4104, 72 core-hours. [The report](opening-night-quarter-73-e3b16cd2.txt) and [the tables](opening-night-quarter-73-e3b16cd2.md) have all figures. **Nearly, and in part yes.** These are single runs on other machines, so small differences mean nothing.
+
+| | `2431443f` | `e3b16cd2` |
+|---|---|---|
+| Join p99 around the switch; its median, ms | 1,159; 395 | **1,629**; 363 |
+| Visits that missed their 30 s | 783 | 2 |
+| Reconnect p99, s | 23.5 | 12.9 |
+| Tail lag p99, ms | 483 | **3,747** |
+| The longest gap in a group's writes, s | 7.2 | **13.8** |
+| Calm again, s | 114 | 115 |
+
+All of the slowest joins at the switch were at `server:2`, one of whose fronts was on a full machine that lost 42% of its time to its host. The tails' lag is what one would expect of keeping readers at a slow front, but that was not traced.
