@@ -52,7 +52,7 @@ const CODECS: Json = {
 test("no file of vectors is left out", () => {
   const files = readdirSync(new URL("../../../vectors", import.meta.url)).filter((name) => name.endsWith(".json"));
   const covered =
-    "answers chains crowds cursors encodings evidence hashes histories keys links maps markers outbox positions routes signatures sources starts trails trees unread upgrades vouches";
+    "answers chains crowds cursors dials encodings evidence hashes histories keys links maps markers outbox positions routes signatures sources starts trails trees unread upgrades vouches";
   assert.deepEqual(
     files.sort(),
     covered.split(" ").map((name) => `${name}.json`),

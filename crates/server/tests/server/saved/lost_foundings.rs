@@ -18,6 +18,8 @@ fn a_founding_that_is_given_up_leaves_nothing_and_can_still_be_repeated() {
         });
         let (founder, hint) = (scene.user(), scene.first.hint());
         let found = || founder.group.client().found(&hint, "Lost", Policy::Full);
+        // The replica may be a follower, which applies the scene's last commit a moment later.
+        sleep(seconds(1)).await;
         let before = scene.first.status(0).group_memory_bytes;
         for _ in 0..2 {
             assert!(found().await.is_err());
