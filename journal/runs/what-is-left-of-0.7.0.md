@@ -69,10 +69,9 @@ From the notes of those who wrote each part, who were models. [The known issues]
 - TypeScript tests of carried handoffs have failed now and then on a starved machine. K2190 is a likely cause, and no proven one.
 - `growth::a_group_cannot_grow_past_…` takes a circle after its restart under other timings. A new circle is booked at 7.8 kB, and counts 10 to 11.
 - [The check](the-check-of-0.7.0.md#changed-tests) lists the tests that are weaker than they were.
-- A further reader found four more that are weaker:
+- A further reader found three more that are weaker:
   - `checks` retries any `tail` that exits 3 before its first line, and not only in a hold.
   - One of the router's stories counts a burst of sends as one.
-  - The maps' property tests run 24 cases where they ran 384, and no longer compare maps that were built apart.
   - The simulated owner risks a fork after any change of witness, which would hide a rescue that is wrongly refused.
 
 ## Lines of source

@@ -95,7 +95,7 @@ fn round() -> impl Strategy<Value = (Vec<(u16, Value)>, u8, Way)> {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(24))]
+    #![proptest_config(ProptestConfig::with_cases(384))]
     #[test]
     fn a_map_and_its_earlier_clones_are_as_their_models(rounds in vec(round(), 1..6)) {
         let (mut map, mut model) = (MerkleMap::default(), Model::new());
@@ -118,12 +118,17 @@ proptest! {
             assert_same(&map, &model);
             prop_assert!(old.iter().eq(old_model.values().cloned()));
 
-            let mut patched = old_model;
-            for (key, value) in map.changes_from(&old) {
-                prop_assert_ne!(&old.get(&key), &value);
-                edit(&mut patched, key, value);
+            // One that was built apart shares no page with the map.
+            let mut apart = MerkleMap::default();
+            old.iter().for_each(|(key, value)| apart.edit(key, Some(value)));
+            for old in [old, apart] {
+                let mut patched = old_model.clone();
+                for (key, value) in map.changes_from(&old) {
+                    prop_assert_ne!(patched.get(&path_of(&key)).map(|row| &row.1), value.as_ref());
+                    edit(&mut patched, key, value);
+                }
+                prop_assert_eq!(&patched, &model);
             }
-            prop_assert_eq!(&patched, &model);
         }
     }
 }
