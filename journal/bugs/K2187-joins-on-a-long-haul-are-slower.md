@@ -2,7 +2,7 @@
 
 **The cause was [the log's beat](../decisions/the-logs-pipeline.md), and is fixed.** Beside 2,000 commits a second, a join waited for a beat of 4 or 8 ms.
 
-`long-haul.toml` was cut to 26 s, over real packets with no loss, on 18 cores of an EPYC with no link-time optimization. The last three columns are switches of `53cb05f9`, with the same three seeds.
+`long-haul.toml` was cut to 26 s, over real packets with no loss, on 18 cores of an EPYC with no link-time optimization, and other load on the rest. The last three columns are switches of `53cb05f9`, with the same three seeds.
 
 | Medians in ms | 0.6.0 | On the beat | No beat | **Joins leave at once** |
 |---|---|---|---|---|
@@ -19,7 +19,7 @@
 **Cost.** With 150 joins a second beside the 2,000 commits, 4 to 14% more processor time, which leaves 17 to 19% less than 0.6.0. Commits with no joins take the same path as before.
 
 **The p99 around the switch was not the beat's.** It is about the fourth slowest of 300 joins. In the 300 ms after the switch a few joins from the old authority's site take two round trips, about 175 ms, so the figure is either that or about 120.
-Of the six slowest, 0.6.0 had 2, 2 and 1 such joins, and the nine runs of the new build had 0 to 5. They made one attempt. A new trunk's small window is a guess, and nothing was changed. There is no expected failure, since the simulated network has no windows.
+Of the six slowest, 0.6.0 had 2, 2 and 1 such joins, and the nine runs of the new build had 0 to 6. They made one attempt. A new trunk's small window is a guess, and nothing was changed. There is no expected failure, since the simulated network has no windows.
 
 Half of this scenario's joins cross 80 ms. So its median is one of the slowest near joins, and moves more than a typical one.
 
