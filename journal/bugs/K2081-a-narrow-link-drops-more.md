@@ -36,7 +36,7 @@ The first three changes were not timed by themselves. The last has no test, sinc
 
 ## What stays open
 
-The budgets are 200 and 300 ms. The slowest joins connect in 10 to 55 ms, which is the queue, and take about ten times that in all. So the queue would have to stay under 20 ms.
+The budgets are 200 ms in calm and 300 around the switch. [The release](../runs/0.7.0-against-0.6.0.md#the-release) had 239 to 403, and 198 to 338. The slowest joins connect in 10 to 55 ms, which is the queue, and take about ten times that in all. So the queue would have to stay under 20 ms.
 A limit follows delay, so it comes only after a queue. The first crowd overflows it, and most drops are those. Neither a share of the link that is kept for joins nor a limit on new connections was tried.
 
 **Tests,** in `flow/src/link_rate.rs`. `a_crowd_that_is_woken_at_once_does_not_overflow_a_narrow_link` failed before. `the_first_crowd_on_a_narrow_link_keeps_its_queue_short_too` is an expected failure.

@@ -1,6 +1,8 @@
 # K2187: joins on a long haul are slower
 
-**The cause was [the log's beat](../decisions/the-logs-pipeline.md), and is fixed.** Beside 2,000 commits a second, a join waited for a beat of 4 or 8 ms.
+**The main cause was [the log's beat](../decisions/the-logs-pipeline.md), and is fixed. The rest is open:** in [the release's comparison](../runs/0.7.0-against-0.6.0.md#the-release) the median is still 3 to 15% longer, the pause of writes 20 ms, and other scenarios are slower too. That was not traced, so no counted test can show it.
+
+Beside 2,000 commits a second, a join waited for a beat of 4 or 8 ms.
 
 `long-haul.toml` was cut to 26 s, over real packets with no loss, on 18 cores of an EPYC with no link-time optimization, and other load on the rest. The last three columns are switches of `53cb05f9`, with the same three seeds.
 

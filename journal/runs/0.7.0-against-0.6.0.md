@@ -51,3 +51,66 @@ The tails' lag is back at 0.6.0's. In the median, processor time is down by 27% 
 **The number is worse in `long-haul` with every seed:** its median went from 141 to 177 ms, against a budget of 500. That scenario's commit p99 is also higher with every seed, and so are the median join and the longest pause of writes in both scenarios. The causes were not traced, and no change was timed by itself.
 
 In the new build's third run the machine waited 29 s for its host's processors, and under 4 s in every other. 0.6.0's own figures differ from those in the first table, so compare only within a table.
+
+## The release
+
+`e3b16cd2` against `ed94e758`, alternately, with seeds 1225101 to 1225103 and no warm-up, on 32 cores of an EPYC that ran nothing else. Both are release builds without LTO. Each has its own lab, and both play the new scenarios.
+The commands were `scripts/measure-rows --seed N --lab LAB ROW` and `scripts/overload direct 3000`. `home-rush` and `client-joins` ran side by side on 16 cores each, and the rest alone.
+In the three rounds the machine waited 71, 16 and 28 s for its host under the old build, and 11, 6 and 56 under the new.
+
+[The manual](../../docs/performance.md#one-machine) has the main figures, and these are the others. Its costs are the whole run's processor time, over the joins or seconds that were offered. Times are in ms, and ‡ is void.
+
+| | 0.6.0 | 0.7.0 |
+|---|---|---|
+| `long-haul`: join p99 when calm, of 300 | 139, 154, **332** | 155, 150, 148 |
+| Commit p99, of 250 | 175, 238, 198 | 181, **269**, 188 |
+| Tail lag p99 | 156, 139, 149 | 164, 143, 152 |
+| Longest pause of writes | 30, 18, 29 | 52, 36, 50 |
+| The authorities' processor time, s | 223, 232, 215 | 184, 179, 177 |
+| `smoke`: median join | 6.7, 7.6, 7.0 | 7.5, 7.3, 7.9 |
+| Join p99 when calm | 10.1, 11.2, 11.4 | 12.1, 13.7, 12.0 |
+| Longest pause of writes | 20, 24, 23 | 23, 23, 68 |
+| The authorities' processor time, s | 16.3, 17.7, 16.3 | 17.1, 17.1, 17.4 |
+| `ceiling-half`, cut to 3,000 a second for 12 s: median join | 1,881, 1,950, 1,477 | 432, 825, 2,808 |
+| Join p99; commit p99, s | 13.6, 13.4, 11.9; 3.1, 2.6, 2.6 | 10.6, 10.4, 10.7; 0.50, 0.58, 0.66 |
+| `home-rush`: median join | 4,692, 10.7, 10.4 | 29.8, 14.3, 15.1 |
+| `client-joins`: median join | 9.5, 8.6, 8.6 | 10.9, 9.6, 10.1 |
+| `crowded-home`: packets dropped | 171,714, 191,361, 212,281 | 132, 452, 547 |
+| Join p99 when disturbed, of 500 | 14,933, 17,023, 14,961 | **517**, 329, 406 |
+| Budgets missed | 5, 5, 5 | 2, 2, 1 |
+| `full-house-small`: median join | 194‡, 147, 119 | 245‡, 175, 256‡ |
+| Join p99 when calm | 356‡, 238, 501 | 367‡, 217, 837‡ |
+| When disturbed | 1,816‡, 906, 671 | 3,961‡, 1,483, 1,873‡ |
+| Reconnect p99 | 2,763‡, 2,988, 2,014 | 4,468‡, 2,230, 5,860‡ |
+| Budgets missed | 4‡, 2, 3 | 6‡, 3, 6‡ |
+| Direct rush: dials for a join | 2.5, 2.6, 2.5 | 1.5, 1.3, 1.3 |
+| Commit p99 meanwhile | 71, 77, 75 | 235, 213, 172 |
+| `opening-night-small`, third seed only: median; p99 in calm; disturbed | | 230; 526; 1,456 |
+| Reconnect, commit and tail lag p99; handoff, s | | 1,821, 504, 176; 4.0 |
+
+**Gates.** `everyone_in` failed in 0.6.0's second `crowded-home`, and in every direct rush of both, which offers more than can be served by its deadline. All others held. The output did not name the two budgets that `opening-night-small` missed.
+
+**Better:** a home behind a full link, other groups in a rush, and processor time on a busy log. The number is level in `long-haul` and `smoke`.
+
+**Worse.** None of this was traced.
+
+- `full-house-small` is slower around the switch with every seed, and two of its three runs are void, against one. It fills the machine, and the new lab's clients cost a tenth more, so the servers' share is unknown.
+- The median join is 3 to 15% longer in `long-haul`, and its pause of writes about 20 ms longer.
+- In `home-rush` the median is 4 ms longer, which fits the beat. With the first seed both builds cost far more, and 0.6.0 fell seconds behind.
+- Commits have a p99 over 2 ms longer at 2,000 a second, and two to three times as long in a direct rush.
+
+### The lighter rows
+
+These are of `d3830657`, against the same commit on another such machine, with seeds 73100 to 73102. Three lanes ran at once: `bench/bulk.ts 10` and then `standby` on ten cores, `deliveries` and `idle-tails` on twelve, and [idle groups](../decisions/many-groups.md) on ten.
+Those had one seed, and were measured 30 to 40 s after their start. In the third round the machine waited 152 and 53 s for its host. Every gate held.
+
+| | 0.6.0 | New |
+|---|---|---|
+| `standby`, short of cores: median join | 44, 46, 1,006‡ | **105, 125**, 640 |
+| Its p99 around the switch. Each run missed four budgets. | 235, 169, 1,961‡ | **421, 375**, 1,450 |
+| `idle-tails`: the home's processor time in the whole run, s | 5.4, 4.9, 5.3 | 3.7, 3.5, 4.1 |
+| Idle groups: `/health` | 644, 754, 677 | 1, 1, 1 |
+
+`standby`'s joins are slower there, which was not traced or repeated on a whole machine.
+
+**Not timed,** for lack of time: the manual's last table, `ceiling.toml` on six cores, other groups' joins beside a rush through homes, and `opening-night-small` with 0.6.0 or more seeds. `full-house.toml` needs many machines.
