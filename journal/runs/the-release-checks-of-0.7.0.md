@@ -32,7 +32,7 @@ All 33 controls pass: those of `ledger6`, `studio`, `field6`, `limits/03`, `resc
 
 | Does not exit 0 | Why |
 |---|---|
-| `rescue/12` | A frozen standby delays each join by a second again (K2181).  |
+| `rescue/12` | A frozen standby delays each join by a second again (K2181). It passed on `53cb05f9`.  |
 | `league/8` | It cannot set up: [K2352](../bugs/K2352-node-calls-fail-as-a-connection-is-renewed.md). |
 | `older/21` | Others waited 2.08 s of an allowed 2, and none of the slow site's 533 opens ended well. An earlier build did the same. **Not traced,** and 0.6.0 was not run beside it. |
 | `rescue/21` | The rescue takes 19 s, and the case allows under 12. In 0.6.0 it took 14. |
@@ -42,7 +42,7 @@ All 33 controls pass: those of `ledger6`, `studio`, `field6`, `limits/03`, `resc
 | `load/1` | Its lab was void beside CI. It passed on quieter cores. |
 | `operator/03` | It tests the changelog of 0.3.0, and lacks the step `upgrade`. |
 | `record/4a`, `4b`, `5`, and `stress/02`, `04`, `08` to `11`, `13`, `15`, `16` | They cannot set up, and were not ported from wire 3. |
-| `growth/05`, `06` | They had not ended when the time was up. |
+| `growth/05`, `06` | Both fail, in void runs beside a scenario's final check, so they settle nothing of K55 and K523. 297 joins a second got in after the direct rush, and small groups' p99 was 22 s. |
 
 Some that exit 0 show little. `older/02` called itself void. `stress/01b`, `03`, `05` to `07`, `12` and `17` send wire 3, which is refused. `older/51` failed in every run on an earlier commit and on 0.6.0 (K526), and passed here.
 
