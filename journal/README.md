@@ -233,5 +233,5 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [The new features, mixed with each other and with faults](runs/features-mixed-with-faults.md), and [a second mix](runs/a-second-mix-of-features-and-faults.md)
 - [A second reading of membership and leases](runs/a-second-reading-of-membership-and-leases.md), and [of jumps, feeds and the door](runs/a-second-reading-of-jumps-feeds-and-the-door.md)
 - [Opening night](runs/opening-night.md), and [power cuts](runs/power-cuts-at-0.7.0.md)
-- [The check of 0.7.0](runs/the-check-of-0.7.0.md)
+- [The check of 0.7.0](runs/the-check-of-0.7.0.md), and [its seeds, cases and scenarios](runs/the-release-checks-of-0.7.0.md)
 - [What is left of 0.7.0](runs/what-is-left-of-0.7.0.md)
