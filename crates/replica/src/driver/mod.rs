@@ -211,7 +211,7 @@ impl guildhall_log::Machine for Machine {
         // Replicas apply the same bytes, and should not all be busy saving at one moment.
         let due_bytes =
             (self.state.host.buffer_bytes(CHECKPOINT_BYTES as u64) as usize).max(4 * state_bytes);
-        self.bytes_since >= due_bytes - due_bytes / 8 * self.state.config.replica
+        self.bytes_since >= due_bytes - due_bytes / 8 * (self.state.config.replica % 4)
             || 2 * self.unsaved_authored_bytes() >= self.state.authored_bytes_max()
             || self.has_many_ranges
             || self.state.copies_need_checkpoint(&self.view)
