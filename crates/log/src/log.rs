@@ -279,6 +279,11 @@ impl<M: Machine> Log<M> {
         changes::arrange(&self.0.replica, plan).await.ok_or(Unavailable)
     }
 
+    /// The newest set of commands that this replica knows to be [switched on](Self::switch_on).
+    pub fn switched_on(&self) -> u32 {
+        self.0.replica.wal.switched_on()
+    }
+
     /// Whether commands of `set` may be proposed. It is switched on now if every member answers that it
     /// can apply them. From then on no replica runs a release that cannot.
     pub async fn switch_on(&self, set: u32) -> Result<bool, Unavailable> {

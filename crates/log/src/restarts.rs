@@ -61,7 +61,10 @@ pub fn due(replica: &Replica) -> Option<(u64, Bytes)> {
     // Of any but the one in which it was started, it knows only the term.
     let is_first = !replica.restarts.is_any_recorded();
     let is_clean = is_first && replica.state.lock().restart == Some(Origin::Clean);
-    Some((term, replica.on_restart.as_ref()?.command(history, term, is_clean)))
+    Some((
+        term,
+        replica.on_restart.as_ref()?.command(history, term, is_clean, replica.wal.switched_on()),
+    ))
 }
 
 /// Commits the record of a restart that still needs one. `None` unless this replica leads.

@@ -13,7 +13,7 @@ use crate::wire::{Answer, Request};
 
 /// Whether `set` is on. `None` if the log does not serve.
 pub async fn ask(replica: &Replica, set: u32) -> Option<bool> {
-    if replica.wal.memberships().committed.membership.switched_on >= set {
+    if replica.wal.switched_on() >= set {
         return Some(true);
     }
     let order = async |route: Route| {

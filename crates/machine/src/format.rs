@@ -11,6 +11,13 @@ use super::{Command, Process, View};
 /// The format that this release writes. It also reads every earlier one.
 pub const FORMAT: u8 = 6;
 
+/// The format of commands that are applied by this release's rules. They are laid out as those of
+/// [`FORMAT`], which a log goes on using until it has switched on [`RULES_SET`].
+const RULES_FORMAT: u8 = 7;
+
+/// The set of commands that brings this release's rules.
+pub const RULES_SET: u32 = 3;
+
 /// Begins a command, before its format. Format 1 began with the variant, which is under 8.
 const VERSIONED: u8 = 0xff;
 
@@ -153,7 +160,7 @@ impl Rule {
 pub(crate) struct Rules(u8);
 
 impl Rules {
-    pub const PRESENT: Self = Self(FORMAT);
+    pub const PRESENT: Self = Self(RULES_FORMAT);
 
     pub fn has(self, rule: Rule) -> bool {
         self.0 >= rule.since()
@@ -184,25 +191,27 @@ impl Rules {
 }
 
 impl Command {
+    /// With no proposer, and by this release's rules.
     pub fn encode(&self) -> Bytes {
-        self.encode_from(None)
+        self.encode_for(RULES_SET, None)
     }
 
-    /// The same with its `proposer`, for the log's [`Lineage`](crate::Lineage).
-    pub fn encode_from(&self, proposer: Option<Process>) -> Bytes {
-        encode(&(VERSIONED, FORMAT, proposer, self)).into()
+    /// For a log that has switched on `set`. The `proposer` is for its [`Lineage`](crate::Lineage).
+    pub fn encode_for(&self, set: u32, proposer: Option<Process>) -> Bytes {
+        let format = if set >= RULES_SET { RULES_FORMAT } else { FORMAT };
+        encode(&(VERSIONED, format, proposer, self)).into()
     }
 
     /// The proposer that a logged command names.
     pub fn proposer(bytes: &[u8]) -> Option<Process> {
-        let [VERSIONED, 5..=FORMAT, 1, rest @ ..] = bytes else { return None };
+        let [VERSIONED, 5..=RULES_FORMAT, 1, rest @ ..] = bytes else { return None };
         rest.first_chunk().copied()
     }
 
     /// The format of a logged command that a later release wrote.
     pub fn newer_format(bytes: &[u8]) -> Option<u8> {
         match *bytes {
-            [VERSIONED, format, ..] if format > FORMAT => Some(format),
+            [VERSIONED, format, ..] if format > RULES_FORMAT => Some(format),
             _ => None,
         }
     }
@@ -212,7 +221,7 @@ impl Command {
         match bytes {
             // Later formats have only added variants to the commands of format 2.
             [VERSIONED, format @ 2..5, rest @ ..] => Ok((*format, decode(rest)?)),
-            [VERSIONED, format @ 5..=FORMAT, rest @ ..] => {
+            [VERSIONED, format @ 5..=RULES_FORMAT, rest @ ..] => {
                 decode::<(Option<Process>, Self)>(rest).map(|(_, command)| (*format, command))
             }
             [VERSIONED, format, ..] => Err(DecodeError::Malformed(format!("format {format}"))),
@@ -225,15 +234,15 @@ impl View {
     /// Says in which format the next commands were logged. Their outcomes may have been
     /// acknowledged, so they are applied by that format's rules.
     pub fn replay_as(&mut self, format: u8) {
-        self.older_format = Some(format).filter(|format| *format < FORMAT);
+        self.older_format = Some(format).filter(|format| *format < RULES_FORMAT);
     }
 
-    /// The format of the last command, or else of the checkpoint that the view was loaded from.
+    /// The format of the last command, or else of an outdated checkpoint that the view was loaded from.
     pub fn format(&self) -> u8 {
-        self.older_format.unwrap_or(FORMAT)
+        self.older_format.unwrap_or(RULES_FORMAT)
     }
 
-    /// Those by which the present command is applied.
+    /// Those by which the present command is applied. Between commands, replicas may differ on them.
     pub(crate) fn rules(&self) -> Rules {
         Rules(self.format())
     }

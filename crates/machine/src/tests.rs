@@ -119,7 +119,7 @@ fn a_halt_that_comes_behind_a_release_leaves_the_seals_to_be_sent() {
 
 #[test]
 fn a_command_says_which_format_it_is_in() {
-    for (format, newer) in [(2, None), (FORMAT, None), (FORMAT + 1, Some(FORMAT + 1))] {
+    for (format, newer) in [(2, None), (FORMAT, None), (7, None), (8, Some(8))] {
         let mut bytes = Command::Tick.encode().to_vec();
         bytes[1] = format;
         if format < 5 {

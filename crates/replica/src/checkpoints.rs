@@ -79,7 +79,7 @@ impl Checkpoints {
             refill: Refill { strays, ..Refill::default() },
             strays_of_last_run: Mutex::new(unused),
             unfinished_bytes: view.unfinished_bytes_over(&View::default()).into(),
-            rewrite: AtomicBool::new(view.older_format.is_some()),
+            rewrite: AtomicBool::new(view.format() < guildhall_machine::FORMAT),
             // The last run may have stopped between a checkpoint and its erasure.
             erasure_due: Mutex::new(Erasure { everything: true, ..Erasure::default() }),
             ..Self::default()

@@ -74,8 +74,8 @@ impl Config {
     pub const LOGS_DEFAULT: u8 = 3;
     /// The most logs that a server can run.
     pub const LOGS_MAX: u8 = 16;
-    /// The newest set of commands that this release applies. One that adds a kind raises it.
-    pub const COMMAND_SET: u32 = 2;
+    /// The newest set of commands that this release applies. One that adds a kind or a rule raises it.
+    pub const COMMAND_SET: u32 = guildhall_machine::RULES_SET;
     /// An empty file in the data directory, from before a restore's first write until after its last.
     pub(crate) const RESTORING: &str = "restoring";
     /// Holds the new directories of an upgrade, and this file while they are being swapped in.

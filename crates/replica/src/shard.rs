@@ -80,7 +80,7 @@ impl Shard {
         if let Some(set) = command.later_set() {
             self.switch_on(set).await?.then_some(()).ok_or(Unavailable)?;
         }
-        let encoded = command.encode_from(Some(self.state.process()));
+        let encoded = command.encode_for(self.log.switched_on(), Some(self.state.process()));
         match command {
             Command::Write { tenure, writes, .. }
             | Command::WriteWithContact { tenure, writes, .. } => {

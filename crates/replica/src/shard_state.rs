@@ -95,7 +95,13 @@ impl guildhall_log::Restarts for ShardState {
         self.stop_marks.origin(history, self.config.has_witness())
     }
 
-    fn command(&self, history: guildhall_log::History, term: u64, is_clean: bool) -> bytes::Bytes {
+    fn command(
+        &self,
+        history: guildhall_log::History,
+        term: u64,
+        is_clean: bool,
+        set: u32,
+    ) -> bytes::Bytes {
         // A restored machine's randomness may be its snapshot's.
         let (mut salt, now) = (self.salt(), self.host.clock.wall().as_nanos() as u64);
         salt.iter_mut().rev().zip(now.to_le_bytes()).for_each(|(byte, it)| *byte ^= it);
@@ -105,7 +111,7 @@ impl guildhall_log::Restarts for ShardState {
             salt,
             keeps_leases: is_clean || self.config.has_witness(),
         };
-        command.encode_from(Some(self.process()))
+        command.encode_for(set, Some(self.process()))
     }
 }
 

@@ -94,7 +94,7 @@ impl Operator {
             wish: Mutex::default(),
             liar: adversary.map(|adversary| adversary.recruit(&key)),
             key,
-            command_set: Mutex::new(Config::COMMAND_SET),
+            command_set: Mutex::new(stage.plan.command_set),
             push: Mutex::default(),
             logs: stage.plan.logs,
             sealed_apart: stage.dice.one_in(2),

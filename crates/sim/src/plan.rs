@@ -20,6 +20,8 @@ pub struct Plan {
     /// Of each honest server.
     pub fronts: usize,
     pub logs: u8,
+    /// That of the release which the servers start on.
+    pub command_set: u32,
     pub groups: usize,
     pub users: usize,
     /// Circles that each group starts with.
@@ -64,6 +66,7 @@ impl Plan {
             authorities,
             fronts: 0,
             logs: dice.weighted(&[(1, 20), (2, 2), (3, 1)]),
+            command_set: guildhall_server::Config::COMMAND_SET,
             groups,
             users: 3 + dice.index(4),
             circles: if dice.one_in(25) { 20 + dice.index(60) } else { dice.index(4) },

@@ -86,7 +86,7 @@ async fn simulate(seed: u64, focus: Option<&str>) -> Report {
         return story(seed, crate::thieves::play).await;
     }
     if focus == Some("WakeUps") {
-        return story(seed, crate::wake_ups::play).await;
+        return crate::story::story_on(1, seed, crate::wake_ups::play).await;
     }
     if focus == Some("Takedowns") {
         return story(seed, crate::takedowns::play).await;

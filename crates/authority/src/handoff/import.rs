@@ -277,6 +277,7 @@ impl Import<'_> {
             runs: self.local.shard().state.read(read).await?,
             then: self.then.clone(),
         };
-        Ok(Command::Target { tenure: self.local.id, attempt: self.attempt, step }.encode())
+        let command = Command::Target { tenure: self.local.id, attempt: self.attempt, step };
+        Ok(command.encode_for(self.local.shard().log.switched_on(), None))
     }
 }

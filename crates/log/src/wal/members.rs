@@ -12,6 +12,10 @@ impl Wal {
         self.memberships.borrow().clone()
     }
 
+    pub fn switched_on(&self) -> u32 {
+        self.memberships.borrow().committed.membership.switched_on
+    }
+
     pub fn watch_memberships(&self) -> watch::Receiver<Memberships> {
         self.memberships.subscribe()
     }

@@ -116,7 +116,7 @@ impl Part {
 
     /// Whether the stored state is other than `view` has it, so that no checkpoint can build on it.
     pub fn needs_rewrite(&self) -> bool {
-        self.view.older_format.is_some()
+        self.view.format() < guildhall_machine::FORMAT
             || self.has_damaged_state
             || !self.lost_groups.is_empty()
             || !self.lost_files.is_empty()

@@ -29,8 +29,8 @@ pub async fn answer_cut(
     let shard = shard.ok_or_else(|| bad_request("the server runs another number of logs"))?;
     // A server whose disks take no write needs its backup most of all.
     if shard.confirmed_view().await?.lineage.is_due(seen) {
-        let _ =
-            timeout(MARK_WAIT, shard.log.propose(Command::Tick.encode_from(Some(seen.name)))).await;
+        let mark = Command::Tick.encode_for(shard.log.switched_on(), Some(seen.name));
+        let _ = timeout(MARK_WAIT, shard.log.propose(mark)).await;
     }
     let (state, asked) = (shard.state.clone(), shard.log.now());
     // A copy of its own, so that nothing else keeps the cut open.

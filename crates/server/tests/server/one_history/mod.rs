@@ -23,6 +23,7 @@ pub mod renewals;
 pub mod rival_branches;
 pub mod rival_homes;
 mod rollback_signs;
+mod rules;
 pub mod sealed_history;
 pub mod settlements;
 mod starts;
