@@ -75,6 +75,8 @@ spec:
   replicas: 3
   # A new server's replicas are not ready until all run.
   podManagementPolicy: Parallel
+  # A rolling update would stop one replica while another is down. See docs/containers.md.
+  updateStrategy: { type: OnDelete }
   selector:
     matchLabels: { app: guildhall, role: replica }
   template:

@@ -8,6 +8,7 @@ import itertools
 import os
 import shutil
 import ssl
+import unittest
 from pathlib import Path
 
 import yaml  # type: ignore[import-untyped]
@@ -67,6 +68,16 @@ class Pod:
         url = f"http://{self.address}:{self.port(probe['port'])}{probe['path']}"
         self.was_ready = fetch(url) is not None
         return self.was_ready
+
+
+class Files(unittest.TestCase):
+    def test_no_rolling_update_stops_a_replica_while_another_is_down(self) -> None:
+        strategy = OBJECTS["StatefulSet", "guildhall"]["spec"].get("updateStrategy")
+        self.assertEqual(strategy, {"type": "OnDelete"})
+
+    def test_the_image_has_the_root_certificates_that_pushes_need(self) -> None:
+        last_stage = (PACKAGING / "Containerfile").read_text().rsplit("\nFROM ", 1)[1]
+        self.assertRegex(last_stage, r"apt-get install .* ca-certificates")
 
 
 class Kubernetes(Stage):

@@ -1,6 +1,6 @@
 # K2321: a new replica cannot refill from the one that leaves
 
-**Open. It costs time, and loses nothing.** Found by a tester, a model, in the outside check's `mixed`.
+**Fixed.** Found by a tester, a model, in the outside check's `mixed`.
 
 A replica is moved. The newcomer fetches each log's state from that log's leader, and logs `the other replica did not send the history` for the one that the leaver leads. That goes on until the lead moves.
 
@@ -11,6 +11,8 @@ A replica is moved. The newcomer fetches each log's state from that log's leader
 
 **Cause.** A refill takes its source's address from `Config::members`, which is the first log's membership. That log may already have let the leaver go, and the newcomer's config never listed it. Why the lead moved so late in `mixed` was not traced.
 
-**A fix.** Take the address from the log that is being refilled. As a trial, `note_members` recorded the members of all logs, and the test below then passed. No other test was run on that, and other callers count those members, so it was not kept.
+A later tester, a model, moved all three voters at once. No voter was then left to take the lead, and the wait never ended.
 
-**Expected failure.** `known/moved_replicas.rs`: with the leaver 50 ms away, the newcomer takes 3.8 s, where it takes 0.9 if the group is in another log.
+**Fix.** Addresses come from the [lineup](../decisions/one-lineup.md) of all logs. Whatever counted members now counts voters, or means all of them.
+
+**Tests.** `a_newcomer_refills_a_log_that_the_leaving_replica_leads`, which took 3.8 s, and `all_voters_move_at_once_although_one_log_is_fetched_late`.

@@ -1,10 +1,10 @@
 # K2353: a damaged replica asks too few
 
-**Open.** Found by the simulation, in two of 10,000 seeds. Nothing is lost, and the other replicas serve.
+**Fixed.** Found by the simulation, in two of 10,000 seeds. Nothing is lost, and the other replicas serve.
 
 A replica whose store is damaged sets it aside once every voter has answered that it is whole. It asks the replicas that its config named when it started, and reloads nothing while it waits.
 If the server has gained voters that this config lacks, `may_refill` never has all the answers. The replica gives up after 60 s, and its error says to start the others, which are running. A start with the present config refills it at once.
 
-The peers' reports have the members, so it could ask those. That was not built.
+**Fix.** It first asks those replicas for their [lineup](../decisions/one-lineup.md), and then asks all that are in it.
 
-The expected failure is `a_damaged_replica_is_refilled_while_another_is_added`.
+**Test.** `a_damaged_replica_is_refilled_while_another_is_added`.

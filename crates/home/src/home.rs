@@ -71,6 +71,7 @@ impl Home {
         directory: impl Directory,
         local: Option<Box<dyn LocalAuthority>>,
     ) -> Arc<Self> {
+        let place = Arc::new(place).into();
         let base = Arc::new(Base { serving, place, directory: Box::new(directory) });
         let upstreams = Upstreams::start(base.clone());
         let trunk_shares = TrunkShares::new(base.clone(), upstreams.clone());
@@ -88,6 +89,14 @@ impl Home {
             trunk_shares,
             upstreams,
         })
+    }
+
+    /// Spreads its trunks anew, if the server's replicas have changed. Readers notice nothing.
+    pub fn move_to(&self, place: Place) {
+        let place = Arc::new(place);
+        if std::mem::replace(&mut *self.base.place.write(), place.clone()) != place {
+            self.upstreams.rank_anew();
+        }
     }
 
     /// The furthest group-wide head that this process passed on a few seconds ago, while it follows `group`.

@@ -37,7 +37,7 @@ impl Home {
     /// Learns what the hint has of the chain. If it does not answer, a second replica asks, since
     /// the first may have lost its link. `Busy` if the turn of `user` to call out does not come.
     pub(crate) async fn inquire(self: &Arc<Self>, user: PublicKey, inquiry: Inquiry) -> Answer<()> {
-        let own = &self.base.place;
+        let own = &self.base.place();
         let owner = own.owner_of(inquiry.group).into();
         for asker in (0..own.replicas.len()).cycle().skip(owner).take(own.replicas.len().min(2)) {
             let sibling = Some(asker).filter(|asker| *asker != own.replica);
@@ -79,11 +79,10 @@ impl Home {
     ) -> Asking {
         let question = inquiry.question(sibling);
         let ask = || {
-            let (group, own) = (inquiry.group, &self.base.place);
+            let (group, own) = (inquiry.group, &self.base.place());
             let (hint, first, route, body) = match sibling {
                 Some(owner) => {
-                    let siblings =
-                        Hint { server: own.hint.server, addresses: own.replicas.clone() };
+                    let siblings = Hint { server: own.server, addresses: own.replicas.clone() };
                     (
                         siblings,
                         owner as u64,

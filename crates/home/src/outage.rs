@@ -19,7 +19,7 @@ use crate::upstream::Upstream;
 impl Home {
     /// What to tell all who wait for the `authority` of `group`, if it is out of reach.
     pub fn outage(&self, group: GroupId, authority: PublicKey) -> Option<Status> {
-        self.upstreams.get((authority, self.base.place.owner_of(group)))?.outage_for_all()
+        self.upstreams.get((authority, self.base.place().owner_of(group)))?.outage_for_all()
     }
 
     /// The word of the authority of `group` that it is overloaded, if that has come lately.
@@ -28,7 +28,7 @@ impl Home {
         if let Some(local) = self.local.as_ref().filter(|_| authority == self.base.server()) {
             return local.overload(group);
         }
-        self.upstreams.get((authority, self.base.place.owner_of(group)))?.credit.overload(group)
+        self.upstreams.get((authority, self.base.place().owner_of(group)))?.credit.overload(group)
     }
 
     /// Whether another server governs `group`, and is not known to be down or overloaded.
@@ -48,7 +48,7 @@ impl Home {
     pub fn reached(&self, signed: &Signed<Attestation>) -> Answer<Frame> {
         let Attestation { server, nonce } = signed.value;
         let is_asked = |it: &Upstream| it.outage() == Some(Status::Check(signed.value));
-        let owners = 0..self.base.place.replicas.len() as u8;
+        let owners = 0..self.base.place().replicas.len() as u8;
         let mut trunks = owners.filter_map(|owner| self.upstreams.get((server, owner)));
         if let Some(upstream) = trunks.find(|it| is_asked(it)) {
             let _ticket = self.base.serving.admission.admit(vec![Load::Replica])?;

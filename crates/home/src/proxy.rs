@@ -188,16 +188,12 @@ impl Home {
 
     /// Whether the user takes the authority to be elsewhere. No answer would tell them.
     fn has_other_addresses(&self, lookup: &Lookup, known: &Known) -> bool {
-        let own = &self.base.place.hint;
         let server = known.chain.current().server;
-        let addresses = match known.hint() {
-            _ if server == own.server => &own.addresses,
-            Some(hint) => &hint.addresses,
-            None => return false,
-        };
+        let own = (server == self.base.server()).then(|| self.base.directory.card().value.hint);
+        let Some(present) = own.as_ref().or(known.hint()) else { return false };
         // A user's card comes first, and is what they call.
         let theirs = lookup.hints.iter().find(|hint| hint.server == server);
-        theirs.is_some_and(|hint| hint.addresses != *addresses)
+        theirs.is_some_and(|hint| hint.addresses != present.addresses)
     }
 
     /// Whose turn the request takes, if it comes from users of this home.

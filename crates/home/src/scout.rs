@@ -24,10 +24,11 @@ impl Scout {
     }
 
     /// Whether any fellow says so.
-    pub(crate) async fn send(self, Base { serving, place, .. }: &Base) -> bool {
+    pub(crate) async fn send(self, base: &Base) -> bool {
+        let (serving, place) = (&base.serving, base.place());
         let body = SiblingRequest::Scout(self.0).to_bytes();
         let ask = async |fellow: usize| {
-            let (server, address) = (place.hint.server.0, place.replicas[fellow].as_str().into());
+            let (server, address) = (place.server.0, place.replicas[fellow].as_str().into());
             let (lane, route, body) = (Lane::Live, Route::Sibling, body.clone());
             let reply = serving.host.net.call(Call { server, address, lane, route, body });
             let mut frames = Frames::new(reply.await.ok()?, FRAME_BYTES_MAX)

@@ -49,7 +49,7 @@ impl Home {
     async fn share_trunk(self: Arc<Self>, via: ViaReplica) -> Answer {
         let (ViaReplica { authority: key, owner, ranked, card, class, up }, trunks) =
             (via, &self.upstreams.sibling_trunks);
-        if ranked.is_some() && ranked != self.base.place.ranked {
+        if ranked.is_some() && ranked != self.base.place().ranked {
             return Err(Problem::Unavailable.into());
         }
         let upstream = card

@@ -120,7 +120,8 @@ fn start(world: &World) -> (Arc<Home>, Cache) {
     let cache = Cache { server, seen, notices };
     cache.server.lock().accounts.insert(key(OWNER).public());
     let hint = cache.card().value.hint;
-    let place = Place { replicas: hint.addresses.clone(), hint, replica: 0, ranked: Some(1) };
+    let place =
+        Place { replicas: hint.addresses, server: hint.server, replica: 0, ranked: Some(1) };
     (Home::start(serving, place, cache.clone(), None), cache)
 }
 

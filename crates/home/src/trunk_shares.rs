@@ -41,7 +41,7 @@ impl TrunkShares {
         card: &Signed<Card>,
     ) -> Result<Arc<Upstream>, Problem> {
         let hint = &card.value.hint;
-        let name = (hint.server, self.base.place.owner_of(group));
+        let name = (hint.server, self.base.place().owner_of(group));
         if self.upstreams.get(name).is_some() {
             return Ok(self.upstreams.for_group(group, card));
         }

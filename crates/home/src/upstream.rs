@@ -73,6 +73,8 @@ pub(crate) enum Command {
     Event(Event),
     /// A verified card of the authority.
     Card(Box<Signed<Card>>),
+    /// The home's own replicas have changed.
+    RankAnew,
 }
 
 /// From the trunk's task to a request, which makes its own calls.
@@ -128,6 +130,10 @@ impl Upstream {
             credit: Credit::default(),
         };
         (upstream, received)
+    }
+
+    pub(crate) fn rank_anew(&self) {
+        let _ = self.commands.unbounded_send(Command::RankAnew);
     }
 
     /// The authority's key.

@@ -48,7 +48,7 @@ pub(crate) struct Way {
 
 impl Ways {
     pub fn new(base: &Base, card: Signed<Card>, owner: u8) -> Self {
-        let (own, hint) = (&base.place, &card.value.hint);
+        let (own, hint) = (&base.place(), &card.value.hint);
         let number = order_number(own, hint);
         let ranked =
             rotated(&own.replicas, owner.into()).take_while(|(index, _)| *index != own.replica);
@@ -70,6 +70,11 @@ impl Ways {
             owner,
             ranked: own.ranked,
         }
+    }
+
+    /// Whether each peer is the same in both.
+    pub fn has_peers_of(&self, other: &Self) -> bool {
+        (&self.addresses, self.siblings) == (&other.addresses, other.siblings)
     }
 
     pub fn authority(&self) -> PublicKey {
@@ -195,7 +200,7 @@ impl Way {
 
 /// Picks the [`order`] in which the replicas of `authority` are called, so that homes spread over them.
 pub(crate) fn order_number(own: &Place, authority: &Hint) -> u64 {
-    (own.hint.server.0[2] ^ authority.server.0[3]).into()
+    (own.server.0[2] ^ authority.server.0[3]).into()
 }
 
 /// Each item with its index, in turn from the one at `first`.

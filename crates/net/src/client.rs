@@ -36,7 +36,7 @@ pub struct NetOptions {
     /// The key to prove to whoever is called.
     pub identity: Option<Identity>,
     /// Its own server's replicas, by number. A call to one connects to no other.
-    pub replicas: Vec<Arc<str>>,
+    pub replicas: tokio::sync::watch::Receiver<Vec<Arc<str>>>,
     /// Whether loopback and private addresses may be called. An internal route always may.
     pub allow_private_addresses: bool,
     /// Whether loopback may be called even if other private addresses may not.
@@ -75,7 +75,7 @@ impl NetOptions {
     pub fn user() -> Self {
         Self {
             identity: None,
-            replicas: Vec::new(),
+            replicas: tokio::sync::watch::channel(Vec::new()).1,
             allow_private_addresses: true,
             allow_loopback: false,
             connect_timeout: Duration::from_secs(10),

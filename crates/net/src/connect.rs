@@ -64,7 +64,7 @@ pub(crate) async fn connect(
     let (is_news, address) = (path.note_outcome(opened.as_ref().err()), &*target.address);
     match &opened {
         // Any other address may be a stranger's, who could fill the log.
-        Err(error) if is_news && target.is_replica && !options.replicas.is_empty() => {
+        Err(error) if is_news && target.is_replica && !options.replicas.borrow().is_empty() => {
             tracing::warn!(address, %error, "cannot call a replica");
         }
         Err(error) if is_news => tracing::debug!(address, %error, "cannot call a server"),
@@ -100,7 +100,7 @@ async fn open(
     }
     stage.send_replace(Stage::Connected);
     let prefix = if options.identity.is_some() { SERVER_PREFIX } else { "" };
-    let replica = options.replicas.iter().position(|it| is_replica && **it == *name);
+    let replica = options.replicas.borrow().iter().position(|it| is_replica && **it == *name);
     let replica = replica.map(|number| format!("{REPLICA_PREFIX}{number}.")).unwrap_or_default();
     let salt = || <dyn Random>::bytes(&SystemRandom);
     let mark = crowd.map(|crowd| format!("{}.", crowd.mark(salt()))).unwrap_or_default();

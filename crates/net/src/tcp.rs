@@ -79,15 +79,20 @@ mod linux {
             Self(socket.as_raw_fd())
         }
 
-        #[allow(unsafe_code)]
         fn info(&self) -> Option<libc::tcp_info> {
+            self.filled_info().map(|(info, _)| info)
+        }
+
+        /// With how many of its bytes the kernel knows. The rest is zero.
+        #[allow(unsafe_code)]
+        fn filled_info(&self) -> Option<(libc::tcp_info, usize)> {
             let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
             // SAFETY: the structure is all integers, and the kernel writes at most `size` bytes.
             unsafe {
                 let mut info: libc::tcp_info = std::mem::zeroed();
                 let to = (&raw mut info).cast();
                 let status = libc::getsockopt(self.0, libc::SOL_TCP, libc::TCP_INFO, to, &mut size);
-                (status == 0).then_some(info)
+                (status == 0).then_some((info, size as usize))
             }
         }
 
@@ -127,7 +132,14 @@ mod linux {
         }
 
         pub fn sending(&self) -> Option<Sending> {
-            let info = self.info()?;
+            self.filled_info().and_then(Self::sending_by)
+        }
+
+        /// `None` before Linux 5.4, which would seem to say that the peer's window is shut.
+        fn sending_by((info, filled): (libc::tcp_info, usize)) -> Option<Sending> {
+            if filled <= std::mem::offset_of!(libc::tcp_info, tcpi_snd_wnd) {
+                return None;
+            }
             let bytes = |packets: u32| i64::from(packets) * i64::from(info.tcpi_snd_mss);
             // The kernel shrinks an idle connection's window only when it next sends.
             let is_idle = info.tcpi_unacked == 0 && info.tcpi_last_data_sent > info.tcpi_rto / 1000;
@@ -148,6 +160,15 @@ mod linux {
                 received: info.tcpi_bytes_received,
             })
         }
+    }
+
+    #[test]
+    fn a_kernel_that_does_not_know_the_peers_window_says_nothing_of_the_room() {
+        let socket = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let (info, _) = Descriptor::of(&socket).filled_info().unwrap();
+        // The sizes of Linux 4.19 and 5.4.
+        let knows = [224, 232].map(|filled| Descriptor::sending_by((info, filled)).is_some());
+        assert_eq!(knows, [false, true]);
     }
 
     /// Keeps a backlog out of the kernel, so that it can still be cancelled, be passed by another

@@ -100,7 +100,8 @@ fn a_name_that_led_to_another_replica_is_looked_up_again_on_every_lane() {
         let record = leads_to.clone();
         let resolver =
             Arc::new(Resolver::new(4, move |_| Ok(vec![addresses[record.load(SeqCst)]])));
-        let replicas = vec!["a.invalid:1".into(), "b.invalid:1".into()];
+        let (_, replicas) =
+            tokio::sync::watch::channel(vec!["a.invalid:1".into(), "b.invalid:1".into()]);
         let host =
             system_host(NetOptions { resolver, replicas, ..NetOptions::server(identity.clone()) });
         let start = |(replica, listener)| {

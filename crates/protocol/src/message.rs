@@ -80,7 +80,7 @@ impl<'a> Additions<'a> {
     }
 
     /// The addition `number`, if it is there and is a `T`.
-    pub(crate) fn get<T: Deserialize<'a>>(self, number: u8) -> Option<T> {
+    pub fn get<T: Deserialize<'a>>(self, number: u8) -> Option<T> {
         let (_, added) = self.iter().find(|it| it.0 == number)?;
         decode_within(added, REQUEST_GROWTH_MAX).ok().map(|(value, ..)| value)
     }

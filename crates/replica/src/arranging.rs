@@ -10,13 +10,13 @@ use guildhall_flow::UPKEEP_PERIOD;
 use guildhall_log::{Member, Members, Plan, planned_voters};
 use tokio::time::timeout;
 
-use crate::placement::{GOVERNING_VOTERS_MIN, Recorded};
-use crate::{Config, Replica, Shard};
+use crate::placement::GOVERNING_VOTERS_MIN;
+use crate::{Config, Lineup, Replica, Shard};
 
 impl Config {
     pub(crate) fn note_members(&self, shards: &[Shard]) {
-        let is_replicated = shards.iter().all(|shard| shard.log.membership().voters.len() > 1);
-        let now = Some(Recorded { members: shards[0].log.membership().members, is_replicated });
+        let logs = shards.iter().map(|shard| shard.log.membership());
+        let now = Some(Arc::new(Lineup::of(logs.collect())));
         self.placement.recorded.send_if_modified(|old| std::mem::replace(old, now.clone()) != now);
     }
 }
@@ -72,13 +72,27 @@ impl Replica {
         Ok(left)
     }
 
-    /// Keeps the config's members current, and gives the other logs the first one's plan. Every
-    /// replica does, since a log's leader may have left the first log before it heard.
+    /// Returns at the next change of any log's membership, or after a period: what a log has only
+    /// heard of its fellows comes with no sign.
+    fn next_look(&self) -> impl Future + use<> {
+        let changes = self.shards.iter().map(|shard| Box::pin(shard.log.membership_changed()));
+        timeout(UPKEEP_PERIOD, select_all(changes))
+    }
+
+    /// Keeps the config's lineup current.
     pub(crate) async fn follow_membership(self: Arc<Self>) {
         loop {
-            let changes = self.shards.iter().map(|shard| Box::pin(shard.log.membership_changed()));
-            let changed = select_all(changes);
+            let changed = self.next_look();
             self.config.note_members(&self.shards);
+            changed.await;
+        }
+    }
+
+    /// Gives the other logs the first one's plan. Every replica does, since a log's leader may have
+    /// left the first log before it heard.
+    pub(crate) async fn spread_plan(self: Arc<Self>) {
+        loop {
+            let changed = self.next_look();
             let plan = self.shards[0].log.committed_membership().plan();
             let lacks_plan = |shard: &&Shard| {
                 let own = shard.log.committed_membership().plan();
@@ -86,7 +100,7 @@ impl Replica {
             };
             let lagging = self.shards.iter().filter(|_| plan.revision > 0).filter(lacks_plan);
             join_all(lagging.map(|shard| shard.log.arrange(plan.clone()))).await;
-            let _ = timeout(UPKEEP_PERIOD, changed).await;
+            changed.await;
         }
     }
 

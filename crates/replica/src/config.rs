@@ -2,11 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use guildhall_host::Disk;
 use guildhall_log::{Members, planned_voters};
 use guildhall_protocol::{GroupId, Hint, PublicKey, SecretKey};
 
+use crate::Lineup;
 use crate::placement::GOVERNING_VOTERS_MIN;
 
 /// Who may do something that costs this server resources.
@@ -82,7 +84,7 @@ impl Config {
     pub(crate) const UPGRADING: &str = "upgrading";
     pub(crate) const UPGRADE_READY: &str = "ready";
 
-    /// The server's key and public addresses.
+    /// The server's key, and the public addresses that it lists. Its card has the present ones.
     pub fn hint(&self) -> Hint {
         Hint { server: self.key.public(), addresses: self.addresses.clone() }
     }
@@ -94,15 +96,40 @@ impl Config {
     }
 
     /// The replicas that the server has now. Until its logs are open, those that are listed.
-    pub fn members(&self) -> Members {
-        let recorded = self.placement.recorded.borrow();
-        recorded.as_ref().map_or_else(|| self.listed(), |it| it.members.clone())
+    pub fn lineup(&self) -> Arc<Lineup> {
+        let recorded = self.placement.recorded.borrow().clone();
+        recorded.unwrap_or_else(|| Lineup::listed(self.listed(), self.logs).into())
     }
 
-    /// The numbers of the other replicas.
+    /// Returns at the next change of that.
+    pub fn lineup_changed(&self) -> impl Future<Output = ()> + use<> {
+        let mut recorded = self.placement.recorded.subscribe();
+        async move { drop(recorded.changed().await) }
+    }
+
+    /// The numbers of the other replicas, be they voters or learners.
     pub fn peers(&self) -> impl Iterator<Item = usize> + use<> {
-        let own = self.replica;
-        self.members().into_keys().filter(move |&replica| replica != own)
+        let mut numbers = Vec::from_iter(self.lineup().members().keys().copied());
+        numbers.retain(|replica| *replica != self.replica);
+        numbers.into_iter()
+    }
+
+    /// Where `replica` is called. A log's leader may be in a later membership than this one has.
+    pub(crate) fn address_of(&self, replica: usize) -> Option<String> {
+        let present = self.lineup().members().get(&replica).map(|it| it.address.clone());
+        present.or_else(|| self.replicas.get(replica).cloned()).filter(|it| !it.is_empty())
+    }
+
+    /// The other replicas that could lead in this one's place.
+    pub fn other_voters(&self) -> impl Iterator<Item = usize> + use<> {
+        let lineup = self.lineup();
+        self.peers().filter(move |peer| lineup.votes_in_all(*peer))
+    }
+
+    /// Whether users call the replicas themselves, with no front or balancer between.
+    pub fn is_called_directly(&self) -> bool {
+        let own = self.replicas.iter().filter(|it| !it.is_empty());
+        BTreeSet::from_iter(&self.addresses) == BTreeSet::from_iter(own)
     }
 
     /// Whether it names another server as its witness.
@@ -112,8 +139,9 @@ impl Config {
 
     /// Whether it has enough voters to keep groups.
     pub fn can_govern(&self) -> bool {
-        planned_voters(&self.members()).len() >= GOVERNING_VOTERS_MIN
-            && self.placement.recorded.borrow().as_ref().is_none_or(|it| it.is_replicated)
+        let lineup = self.lineup();
+        planned_voters(lineup.members()).len() >= GOVERNING_VOTERS_MIN
+            && lineup.voters().iter().all(|voters| voters.len() > 1)
     }
 
     /// The number of the log that `group` goes through.

@@ -17,7 +17,7 @@ use crate::Config;
 use crate::disk::{Calls, Contents, Pair, Stamp, Volumes};
 use crate::driver::Machine;
 use crate::fold_mark::FoldMark;
-use crate::peer::{PeerFrame, ReplicaRequest, ask_replica};
+use crate::peer::{PeerFrame, ReplicaRequest, ask_at};
 use crate::shard::Shard;
 use crate::shard_state::ShardState;
 use crate::stop_marks::StopMarks;
@@ -202,12 +202,24 @@ pub(crate) async fn may_be_refilled(
     config: &Config,
     (log, history): (u8, Option<History>),
 ) -> bool {
-    let request = ReplicaRequest::Standing { log };
-    let ask = async |peer| match ask_replica(host, config, peer, &request).await? {
-        PeerFrame::Standing(report) => Some((peer, report)),
-        _ => None,
+    let mut addresses = config.lineup().addresses();
+    addresses.remove(&config.replica);
+    // The voters that have to answer may have come since the config was read.
+    let ask = |address| ask_at(host, config, address, &ReplicaRequest::Replicas);
+    for answer in join_all(addresses.values().map(|it| ask(it.as_str()))).await {
+        let Some(PeerFrame::Replicas(heard)) = answer else { continue };
+        for (peer, address) in heard.into_iter().filter(|(peer, _)| *peer != config.replica) {
+            addresses.entry(peer).or_insert(address);
+        }
+    }
+    let request = &ReplicaRequest::Standing { log };
+    let ask = |(peer, address): (usize, String)| async move {
+        match ask_at(host, config, &address, request).await? {
+            PeerFrame::Standing(report) => Some((peer, report)),
+            _ => None,
+        }
     };
-    let reports = join_all(config.peers().map(ask)).await.into_iter().flatten().collect();
+    let reports = join_all(addresses.into_iter().map(ask)).await.into_iter().flatten().collect();
     may_refill(config.replica, history, &reports)
 }
 

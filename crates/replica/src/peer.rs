@@ -219,6 +219,8 @@ pub enum ReplicaRequest {
     Vouch { vouch: (guildhall_protocol::Hint, Signed<Vouch>), leaves: Option<Leaves>, asked: Time },
     /// Ask `server` this, since the asker gets no reply from it.
     Leases { server: Hint, round: crate::lease_round::Round },
+    /// By a process with no log: where are the server's replicas?
+    Replicas,
 }
 
 /// The answer to a [`PeerRequest`] or a [`ReplicaRequest`], unless that is a redirect or a problem.
@@ -318,6 +320,7 @@ pub enum PeerFrame {
         owed: Vec<u16>,
         later: Vec<u16>,
     },
+    Replicas(crate::Addresses),
 }
 
 /// How a vouch's leaves differ from those that the receiver holds. With no `removed`, all of them or a page.
@@ -402,7 +405,17 @@ pub async fn ask_replica(
     replica: usize,
     request: &ReplicaRequest,
 ) -> Option<PeerFrame> {
-    match hear_replica(host, config, (replica, Lane::Copy), request).next().await?.ok()? {
+    ask_at(host, config, &config.address_of(replica)?, request).await
+}
+
+/// The same, of whichever is at `address`.
+pub(crate) async fn ask_at(
+    host: &Host,
+    config: &Config,
+    address: &str,
+    request: &ReplicaRequest,
+) -> Option<PeerFrame> {
+    match hear_replica(host, config, (address, Lane::Copy), request).next().await?.ok()? {
         Heard::Peer(frame) => Some(frame),
         Heard::Client(_) => None,
     }
@@ -412,7 +425,7 @@ pub async fn ask_replica(
 pub(crate) fn hear_replica(
     host: &Host,
     config: &Config,
-    way: (usize, Lane),
+    way: (&str, Lane),
     request: &ReplicaRequest,
 ) -> BoxStream<'static, Result<Heard, String>> {
     let silence = || NetError::Broken("no answer".into());
@@ -431,7 +444,7 @@ pub(crate) fn hear_replica(
             .skipping(Frame::is_skipped);
         Ok::<_, NetError>(stream::try_unfold(frames, frame))
     };
-    let frames = stream::iter(begin_call_on(host, config, way, request)).then(open).try_flatten();
+    let frames = stream::iter([begin_call_on(host, config, way, request)]).then(open).try_flatten();
     frames.map_err(|error: NetError| error.to_string()).boxed()
 }
 
@@ -453,24 +466,17 @@ pub fn begin_call(
     replica: usize,
     request: &ReplicaRequest,
 ) -> Option<BoxFuture<'static, Result<Reply, NetError>>> {
-    begin_call_on(host, config, (replica, Lane::Copy), request)
+    Some(begin_call_on(host, config, (&config.address_of(replica)?, Lane::Copy), request))
 }
 
 fn begin_call_on(
     host: &Host,
     config: &Config,
-    (replica, lane): (usize, Lane),
+    (address, lane): (&str, Lane),
     request: &ReplicaRequest,
-) -> Option<BoxFuture<'static, Result<Reply, NetError>>> {
-    config.members().remove(&replica).map(|member| {
-        host.net.call(Call {
-            server: config.key.public().0,
-            address: member.address.into(),
-            lane,
-            route: Route::Replica,
-            body: encode_versioned(request),
-        })
-    })
+) -> BoxFuture<'static, Result<Reply, NetError>> {
+    let (server, body) = (config.key.public().0, encode_versioned(request));
+    host.net.call(Call { server, address: address.into(), lane, route: Route::Replica, body })
 }
 
 fn answers(reply: Reply) -> BoxStream<'static, PeerFrame> {

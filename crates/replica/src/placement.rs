@@ -1,9 +1,12 @@
 //! Which replicas a server has: as its config lists them, and then as its logs record them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use guildhall_log::{Duty, Member, Members};
+use guildhall_log::{Duty, Member};
 use tokio::sync::watch;
+
+use crate::Lineup;
 
 /// Fewer cannot keep a commit through the loss of one, and go on.
 pub const GOVERNING_VOTERS_MIN: usize = 3;
@@ -14,14 +17,7 @@ pub struct Placement {
     zones: BTreeMap<usize, String>,
     learners: BTreeSet<usize>,
     /// Set once the logs are open.
-    pub(crate) recorded: watch::Sender<Option<Recorded>>,
-}
-
-#[derive(Clone, Debug, PartialEq)]
-pub struct Recorded {
-    pub members: Members,
-    /// Whether each log's commits are on two disks.
-    pub is_replicated: bool,
+    pub(crate) recorded: watch::Sender<Option<Arc<Lineup>>>,
 }
 
 impl Placement {

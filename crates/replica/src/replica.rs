@@ -8,11 +8,11 @@ use futures::future::{join, join_all, try_join_all};
 use guildhall_flow::UPKEEP_PERIOD;
 use guildhall_host::Host;
 use guildhall_machine::{Cause, Caused, Group, TenureId, Write};
-use guildhall_protocol::{Card, GroupId, Problem, Quota, Signed, Time};
+use guildhall_protocol::{Card, GroupId, Hint, Problem, Quota, Signed, Time};
 use guildhall_serving::{Load, Notice, Serving};
 use guildhall_tail::Trunks;
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::broadcast;
+use tokio::sync::{broadcast, watch};
 
 use crate::allowances::Place;
 use crate::disk::Volumes;
@@ -23,7 +23,7 @@ use crate::quotas::{QuotaBooking, Retraction, Terms};
 use crate::shard::Shard;
 use crate::space::Space;
 use crate::unfiled::Unfiled;
-use crate::{Config, OpenError};
+use crate::{Config, Lineup, OpenError};
 
 /// A home that falls further behind than this looks at all its groups again.
 const NOTICES_MAX: usize = 1024;
@@ -43,7 +43,7 @@ pub struct Replica {
     pub trunks: Trunks,
     pub(crate) unfiled: RwLock<Unfiled>,
     pub notices: broadcast::Sender<Notice>,
-    card: Mutex<Signed<Card>>,
+    card: watch::Sender<Signed<Card>>,
 }
 
 impl Deref for Replica {
@@ -54,9 +54,17 @@ impl Deref for Replica {
     }
 }
 
-fn sign_card(config: &Config, serial: u64) -> Signed<Card> {
+/// The server's key, and where users can call it now.
+fn public_hint(policy: &Config, lineup: &Lineup) -> Hint {
+    match policy.is_called_directly() {
+        true => Hint { addresses: lineup.public_addresses(&policy.addresses), ..policy.hint() },
+        false => policy.hint(),
+    }
+}
+
+fn sign_card(config: &Config, hint: Hint, serial: u64) -> Signed<Card> {
     let (name, web) = (config.name.clone(), config.web.clone());
-    config.key.sign(Card { hint: config.hint(), serial, name, web, extensions: <_>::default() })
+    config.key.sign(Card { hint, serial, name, web, extensions: <_>::default() })
 }
 
 impl Replica {
@@ -114,17 +122,24 @@ impl Replica {
         self.policy.read().clone()
     }
 
-    /// Replaces those, and the card if the public addresses have changed. `config` has the same key.
-    /// Returns whether there is a new card.
-    pub fn set_policy(&self, config: Config) -> bool {
-        let card = &mut *self.card.lock();
-        let has_moved = card.value.hint != config.hint();
-        if has_moved {
-            let serial = (card.value.serial + 1).max(u64::from(self.shards[0].log.now()) * 1000);
-            *card = sign_card(&config, serial);
-        }
+    /// Replaces those. `config` has the same key.
+    pub fn set_policy(&self, config: Config) {
         *self.policy.write() = Arc::new(config);
-        has_moved
+        self.renew_card();
+    }
+
+    /// Signs a new card, if the public addresses have changed.
+    pub fn renew_card(&self) {
+        self.card.send_if_modified(|card| {
+            let policy = self.policy();
+            let hint = public_hint(&policy, &self.config.lineup());
+            let has_moved = card.value.hint != hint;
+            if has_moved {
+                let now_ms = u64::from(self.shards[0].log.now()) * 1000;
+                *card = sign_card(&policy, hint, (card.value.serial + 1).max(now_ms));
+            }
+            has_moved
+        });
     }
 
     /// Whether it was started on an earlier release's files. A young log has no checkpoint to say so.
@@ -153,8 +168,7 @@ impl Replica {
         report: impl Fn(String),
     ) -> Result<Arc<Self>, OpenError> {
         config.check(&host)?;
-        let card = sign_card(&config, 0);
-        if !card.is_valid() {
+        if !sign_card(&config, config.hint(), 0).is_valid() {
             return Err(OpenError::Config("the server's name or web address is too long".into()));
         }
         let serving = Serving::new(host.clone());
@@ -170,6 +184,7 @@ impl Replica {
         let open = |store| open_shard(&host, &config, store, &serving.fanout, &report);
         let shards = try_join_all(stores.into_iter().map(open)).await?;
         config.note_members(&shards);
+        let card = sign_card(&config, public_hint(&config, &config.lineup()), 0);
         let (measured, noting) = (shards.clone(), serving.admission.clone());
         let space = host.threads.blocking(move || Space::new(volumes, measured, noting)).await;
         let space = space.map_err(OpenError::Space)?;
@@ -188,11 +203,12 @@ impl Replica {
             trunks: Trunks::default(),
             unfiled: RwLock::default(),
             notices: broadcast::Sender::new(NOTICES_MAX),
-            card: Mutex::new(card),
+            card: watch::Sender::new(card),
         });
         replica.start_tasks();
         replica.spawn(replica.clone().watch_fitness());
         replica.spawn(replica.clone().follow_membership());
+        replica.spawn(replica.clone().spread_plan());
         let shared = replica.clone();
         replica.spawn(async move { shared.space.keep_measuring().await });
         let shared = replica.clone();
@@ -226,7 +242,24 @@ impl Replica {
     }
 
     pub fn card(&self) -> Signed<Card> {
-        self.card.lock().clone()
+        self.card.borrow().clone()
+    }
+
+    /// The server's key and present public addresses.
+    pub fn hint(&self) -> Hint {
+        self.card.borrow().value.hint.clone()
+    }
+
+    /// Returns at the next change of the card, or of the lineup.
+    pub fn addresses_changed(&self) -> impl Future<Output = ()> + use<> {
+        let (mut cards, lineup) = (self.card.subscribe(), self.config.lineup_changed());
+        async move {
+            tokio::select! {
+                biased;
+                _ = cards.changed() => {}
+                () = lineup => {}
+            }
+        }
     }
 
     /// The agreed time of this start is the card's serial, so new addresses replace old ones. While
@@ -238,8 +271,9 @@ impl Replica {
             // The local clock orders two starts within one second, and can add no more than that.
             let (agreed_ms, wall) = (u64::from(log.now()) * 1000, self.host.clock.wall());
             let serial = (wall.as_millis() as u64).clamp(agreed_ms, agreed_ms + 999);
-            let card = sign_card(&self.policy(), serial);
-            *self.card.lock() = card;
+            self.card.send_modify(|card| {
+                *card = sign_card(&self.policy(), card.value.hint.clone(), serial)
+            });
             if is_confirmed {
                 return;
             }

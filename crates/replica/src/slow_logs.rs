@@ -52,7 +52,7 @@ impl Replica {
     pub(crate) async fn is_outpaced(&self, span: Duration) -> bool {
         let took = self.longest_write(span);
         let is_outpaced = took > SLOW_WRITE
-            && self.does_a_fellow_affirm(ReplicaRequest::WritesWithin(took / QUICKER)).await;
+            && self.does_a_voter_affirm(ReplicaRequest::WritesWithin(took / QUICKER)).await;
         self.try_disks_if(is_outpaced)
     }
 }

@@ -1,5 +1,5 @@
 //! No fault of one replica may be worse than its death. So one that is unfit yields its duties, but
-//! only while a fellow says that it is fit: a fault that all three share takes none of them out.
+//! only while a voter says that it is fit: a fault that all voters share takes none of them out.
 //!
 //! | Fault | It yields |
 //! |---|---|
@@ -89,19 +89,28 @@ impl Replica {
 
     async fn has_fit_fellow(&self) -> bool {
         let request = ReplicaRequest::Fit { waited_periods: self.fitness.lock().waited_periods };
-        self.does_a_fellow_affirm(request).await
+        self.does_a_voter_affirm(request).await
     }
 
     /// Whether the log of `shard` serves at a fellow, and not here.
     pub async fn is_served_by_fellows_alone(&self, shard: &Shard) -> bool {
         let status = shard.status();
         let request = ReplicaRequest::Serves { log: status.number };
-        !status.available && self.does_a_fellow_affirm(request).await
+        !status.available && self.does_any_affirm(self.config.peers(), request).await
     }
 
-    pub(crate) async fn does_a_fellow_affirm(&self, request: ReplicaRequest) -> bool {
+    /// A learner can take over no lead, and commits wait for the voters however well it is.
+    pub(crate) async fn does_a_voter_affirm(&self, request: ReplicaRequest) -> bool {
+        self.does_any_affirm(self.config.other_voters(), request).await
+    }
+
+    async fn does_any_affirm(
+        &self,
+        peers: impl Iterator<Item = usize>,
+        request: ReplicaRequest,
+    ) -> bool {
         let ask = |peer| ask_replica(&self.host, &self.config, peer, &request);
-        let answers = FuturesUnordered::from_iter(self.config.peers().map(ask));
+        let answers = FuturesUnordered::from_iter(peers.map(ask));
         let any = answers.any(async |answer| matches!(answer, Some(PeerFrame::Yes)));
         timeout(2 * UPKEEP_PERIOD, any).await.unwrap_or(false)
     }

@@ -10,7 +10,7 @@ use futures::{Stream, StreamExt, stream};
 use guildhall_machine::{Subject, View, diff};
 use guildhall_protocol::limits::STATUS_PERIOD;
 use guildhall_protocol::{Card, PublicKey, Signed};
-use guildhall_replica::{Answer, Notice, Replica, one};
+use guildhall_replica::{Addresses, Answer, Notice, Replica, one};
 use tokio::sync::{broadcast, watch};
 use tokio::time::sleep;
 
@@ -75,14 +75,14 @@ struct Watch {
     sent: Vec<View>,
     /// The accounts in `sent` from this handle on have yet to go.
     unsent: Option<Bound<String>>,
-    card: Option<Signed<Card>>,
+    addresses: Option<(Signed<Card>, Addresses)>,
 }
 
 impl Watch {
     fn new(replica: Arc<Replica>) -> Self {
         let views = Vec::from_iter(replica.shards.iter().map(|shard| shard.state.views()));
         let (sent, notices) = (vec![View::default(); views.len()], replica.notices.subscribe());
-        Self { replica, views, notices, sent, unsent: Some(Bound::Unbounded), card: None }
+        Self { replica, views, notices, sent, unsent: Some(Bound::Unbounded), addresses: None }
     }
 
     async fn next(mut self) -> Option<(Vec<Update>, Self)> {
@@ -103,6 +103,7 @@ impl Watch {
             return Some((vec![Update::Accounts(users)], self));
         }
         loop {
+            let moved = self.replica.addresses_changed();
             let updates = self.changes().await;
             if !updates.is_empty() {
                 return Some((updates, self));
@@ -111,6 +112,7 @@ impl Watch {
                 biased;
                 notice = self.notices.recv() => notice.ok(),
                 _ = select_all(self.views.iter_mut().map(|it| Box::pin(it.changed()))) => None,
+                () = moved => None,
             };
             if let Some(Notice::Chain(group)) = notice {
                 return Some((vec![Update::Known(self.replica.known(group))], self));
@@ -139,11 +141,10 @@ impl Watch {
                 );
             }
         }
-        let card = self.replica.card();
-        if self.card.as_ref() != Some(&card) {
+        let now = (self.replica.card(), self.replica.config.lineup().addresses());
+        if self.addresses.replace(now.clone()).as_ref() != Some(&now) {
             let introductions_max = self.replica.memory.introductions_max();
-            updates.push(Update::Whole { card: Box::new(card.clone()), introductions_max });
-            self.card = Some(card);
+            updates.push(Update::Whole { card: now.0.into(), introductions_max, replicas: now.1 });
         }
         updates
     }

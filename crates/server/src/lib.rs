@@ -44,11 +44,11 @@ pub use guildhall_machine::planted;
 #[doc(hidden)]
 pub use guildhall_replica::fuzzing;
 pub use guildhall_replica::peer::Dependents;
+pub use guildhall_replica::{Addresses, ArrangeError, Placement, seeded_mark};
 pub use guildhall_replica::{
     Allow, Build, Config, DiskStatus, MemberQuotas, Mismatches, OpenError, Salvaged, Unfit, backup,
     legacy, salvage, seed,
 };
-pub use guildhall_replica::{ArrangeError, Placement, seeded_mark};
 pub use operate::ConfirmTimeError;
 pub use push::{PushService, Pushed};
 pub use server::Server;

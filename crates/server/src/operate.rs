@@ -50,10 +50,7 @@ impl Server {
 
     /// Goes by the allow lists and the public addresses of `config` from now on. It has the same key.
     pub fn reload(&self, config: crate::Config) {
-        if self.replica.set_policy(config) {
-            // A card comes only with an answer, so whoever holds a tail must ask again.
-            self.replica.shards.iter().for_each(|shard| shard.state.hubs.end_all());
-        }
+        self.replica.set_policy(config);
     }
 
     /// Records that the server should have these `members`, which its logs then bring about.

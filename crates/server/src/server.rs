@@ -1,5 +1,6 @@
 //! A home and an authority on one replica, and how they start and stop.
 
+use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -9,8 +10,8 @@ use guildhall_home::{Home, LocalAuthority, NextHub, Place};
 use guildhall_host::Host;
 use guildhall_log::Doubt;
 use guildhall_machine::{Command, TenureId, Witnessed};
-use guildhall_protocol::{Ask, GroupId, Problem, Signed, Submit, Time, Wanted};
-use guildhall_replica::{Answer, Config, OpenError, Replica, Shard, upkeep};
+use guildhall_protocol::{Ask, GroupId, Hint, Problem, Signed, Submit, Time, Wanted};
+use guildhall_replica::{Addresses, Answer, Config, OpenError, Replica, Shard, upkeep};
 use parking_lot::Mutex;
 
 use crate::directory::Logs;
@@ -71,13 +72,10 @@ impl Server {
     ) -> Result<Arc<Self>, OpenError> {
         let replica = Replica::open(host, config, report).await?;
         let authority = Authority::new(replica.clone());
-        let (listed, hint) = (replica.config.listed(), replica.config.hint());
-        let rank = listed.range(..replica.config.replica).count();
-        let ranked = Some(listed.keys().map(|number| 1 << number).sum());
-        let replicas = listed.into_values().map(|member| member.address).collect();
-        let place = Place { hint, replicas, replica: rank, ranked };
         let (directory, local) = (Logs(replica.clone()), Local(authority.clone()));
-        let home = Home::start(replica.serving.clone(), place, directory, Some(Box::new(local)));
+        let home =
+            Home::start(replica.serving.clone(), place(&replica), directory, Some(Box::new(local)));
+        replica.spawn(follow_addresses(replica.clone(), home.clone()));
         for shard in &replica.shards {
             authority.start(shard);
             upkeep::start(&replica, shard);
@@ -101,6 +99,15 @@ impl Server {
         }))
     }
 
+    /// Calls `tell` with the public addresses and the replicas' own, now and at each change.
+    pub async fn tell_addresses(&self, tell: impl Fn(Hint, Addresses)) -> Infallible {
+        loop {
+            let changed = self.replica.addresses_changed();
+            tell(self.replica.hint(), self.replica.config.lineup().addresses());
+            changed.await;
+        }
+    }
+
     /// What still depends on this server. It asks the authorities of the groups that it knows.
     pub async fn retirement(&self) -> Result<Retirement, Problem> {
         self.authority.retirement().await
@@ -122,6 +129,31 @@ impl Server {
         shards.iter().for_each(|shard| shard.state.hubs.end_all());
         tokio::time::sleep(DRAIN).await;
         self.replica.stop().await;
+    }
+}
+
+fn place(replica: &Replica) -> Place {
+    let config = &replica.config;
+    let mut replicas = config.lineup().addresses();
+    // It is no member before it is added, nor after it is removed.
+    replicas.entry(config.replica).or_insert_with(|| config.replicas[config.replica].clone());
+    Place::of_replica(config.key.public(), &replicas, config.replica)
+}
+
+/// Keeps the home's place and the card in step with the replicas.
+async fn follow_addresses(replica: Arc<Replica>, home: Arc<Home>) {
+    let mut told = replica.hint().addresses;
+    loop {
+        let changed = replica.addresses_changed();
+        home.move_to(place(&replica));
+        replica.renew_card();
+        let now = replica.hint().addresses;
+        // A card comes only with an answer, so whoever holds a tail must ask again.
+        if now.iter().any(|address| !told.contains(address)) {
+            replica.shards.iter().for_each(|shard| shard.state.hubs.end_all());
+        }
+        told = now;
+        changed.await;
     }
 }
 

@@ -300,8 +300,8 @@ impl Server {
         let uncopied =
             Vec::from_iter(self.replica.shards.iter().flat_map(|it| it.state.uncopied_blocks()));
         let unreached = self.unreached();
-        let needed =
-            unreached.iter().flat_map(|it| &it.addresses).chain(&self.replica.config.replicas);
+        let fellows = self.replica.config.lineup().addresses();
+        let needed = unreached.iter().flat_map(|it| &it.addresses).chain(fellows.values());
         let failed_calls = crate::failed_calls::shown(self.replica.host.net.failed_calls(), needed);
         Status {
             server: self.replica.config.key.public(),

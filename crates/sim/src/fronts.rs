@@ -15,8 +15,7 @@ pub struct FrontHost {
     operator: Arc<Operator>,
     number: usize,
     node: Node,
-    /// With the replicas that its config names.
-    running: Mutex<Option<(Arc<Front>, Vec<String>)>>,
+    running: Mutex<Option<Arc<Front>>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -40,26 +39,25 @@ impl FrontHost {
         honest.flat_map(|it| (0..stage.plan.fronts).map(move |number| host(it, number))).collect()
     }
 
-    /// Has it run, with its server's present config.
+    /// Has it run. One that does is not restarted for a change of replicas, and has to follow them.
     pub fn mend(&self, stage: &Arc<Stage>) {
         let (hint, address) = (self.operator.hint(), self.node.address().to_owned());
         self.node.resume();
-        if self.running.lock().as_ref().is_none_or(|(_, replicas)| *replicas != hint.addresses) {
+        if self.running.lock().is_none() {
             self.kill();
             let host = wire::tap(stage, &address, self.node.start(Some(hint.server.0)), None);
             let replicas = hint.addresses.clone();
-            let config =
-                FrontConfig { hint, replicas: replicas.clone(), front: self.number, address };
+            let config = FrontConfig { hint, replicas, front: self.number, address };
             let front = Front::start(host, config);
             self.node.serve(front.clone());
-            *self.running.lock() = Some((front, replicas));
+            *self.running.lock() = Some(front);
         }
     }
 
     pub fn kill(&self) {
         self.node.kill();
         // It can reach nothing any more. This only ends its tasks.
-        if let Some((front, _)) = self.running.lock().take() {
+        if let Some(front) = self.running.lock().take() {
             tokio::spawn(async move { front.shutdown().await });
         }
     }
@@ -71,7 +69,7 @@ impl FrontHost {
         match fault {
             Fault::Kill => self.kill(),
             Fault::Drain => {
-                let Some((front, _)) = self.running.lock().take() else { return };
+                let Some(front) = self.running.lock().take() else { return };
                 front.shutdown().await;
                 self.node.kill();
             }

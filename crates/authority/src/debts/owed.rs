@@ -111,7 +111,7 @@ impl Unannounced {
 /// Where the group's authority can be called.
 pub fn authority_of(replica: &Replica, known: &Known) -> Option<Hint> {
     match known.chain.current().server == replica.config.key.public() {
-        true => Some(replica.config.hint()),
+        true => Some(replica.hint()),
         false => known.hint().cloned(),
     }
 }

@@ -3,8 +3,6 @@
 //! They come on several connections, which a balancer gives to any replicas. So behind one, all go
 //! on to the leader of the copy's log.
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
 use futures::StreamExt;
 use guildhall_host::Frames;
@@ -23,8 +21,7 @@ const CALL_BYTES: usize = 4 << 10;
 pub fn gatherer(local: &LocalTenure) -> Answer<Option<usize>> {
     let config = &local.replica().config;
     // Any address but a replica's own may be a balancer's.
-    let own = config.replicas.iter().filter(|it| !it.is_empty());
-    if BTreeSet::from_iter(&config.addresses) == BTreeSet::from_iter(own) {
+    if local.replica().policy().is_called_directly() {
         return Ok(None);
     }
     let leader = local.shard().log.status().leader.ok_or(Problem::Unavailable)?;

@@ -65,7 +65,8 @@ impl Backup {
         let host = guildhall_net::system_host(NetOptions::server(Identity::new(key.seed())));
         let disk = serve::lock([self.directory.clone()], "wait for it to end")?;
         let host = Host { disk: disk.clone(), ..host };
-        let (mut stop, config) = (Stop::catch()?, serve::server_config(&config, 0, key));
+        let (mut stop, path) = (Stop::catch()?, config.path.clone());
+        let config = serve::server_config(&config, 0, key.clone());
         let write = async {
             let mut backup = backup::Backup::open(&host, config, &self.directory, only).await?;
             let mut was_current = false;
@@ -89,6 +90,9 @@ impl Backup {
                     Err(error @ BackupError::Unreachable { .. }) if self.follow => {
                         was_current = false;
                         output.warn(format_args!("the backup is falling behind: {error}"));
+                        if let Ok(later) = Config::load(&path) {
+                            backup.reload(&serve::server_config(&later, 0, key.clone()));
+                        }
                     }
                     Err(error) => {
                         backup.abandon().await;

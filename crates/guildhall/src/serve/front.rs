@@ -8,10 +8,11 @@ use futures::FutureExt;
 use guildhall_host::Task;
 use guildhall_net::{Identity, Resolver, ServeOptions};
 use guildhall_protocol::{Hint, SecretKey};
-use guildhall_server::{Front, FrontConfig, FrontRefusal};
+use guildhall_server::{Addresses, Front, FrontConfig, FrontRefusal};
 use tokio::net::{TcpSocket, TcpStream};
 
 use super::listeners::Listeners;
+use super::own_calls::OwnAddresses;
 use super::reload::{Reloader, Unloaded};
 use super::{drain, host_of, listen, operator};
 use crate::config::{Config, Text};
@@ -24,11 +25,17 @@ pub async fn run(config: &Config, number: usize, key: &SecretKey, mut stop: Stop
     let listeners = Listeners::bind(config, own, 0)?;
     let port = own.operator.as_ref().map(|Text(address)| operator::Port::new(listen(*address)?));
     let (port, identity) = (port.transpose()?, Identity::new(key.seed()));
-    let (hint, replicas) = (config.hint(key.public()), config.replica_addresses());
-    let inside = Hint { addresses: replicas.clone(), ..hint };
-    let host = host_of(config, own, &inside, identity.clone())?;
+    let (hint, replicas) = (config.hint(key.public()), config.addresses_by_number());
+    let inside = move |addresses| Hint { server: hint.server, addresses };
+    let addresses = OwnAddresses::new(config, &inside(config.replica_addresses()));
+    let host = host_of(config, own, addresses.clone(), identity.clone())?;
     let (options, address) = (ServeOptions::new(host.threads.clone()), own.address.0.to_string());
     let front = Front::start(host, FrontConfig { hint, replicas, front: number, address });
+    let (following, reloading) = (front.clone(), front.clone());
+    let _following = Task::spawn(async move {
+        let set = |it: Addresses| addresses.set(&inside(it.values().cloned().collect()), &it);
+        following.tell_addresses(set).await;
+    });
     let (unloaded, certificate) = (Unloaded::default(), listeners.certificate.clone());
     let _port = port.map(|port| Task::spawn(port.of_front(front.clone(), unloaded.clone())));
     let reloader = Reloader {
@@ -37,7 +44,7 @@ pub async fn run(config: &Config, number: usize, key: &SecretKey, mut stop: Stop
         replica: None,
         certificate,
         origins: options.connections.origins(),
-        apply: Box::new(|_| ()),
+        apply: Box::new(move |later| reloading.reload(&later.addresses_by_number())),
         unloaded,
     };
     let _reloader = Task::spawn(reloader.run());
@@ -75,7 +82,7 @@ async fn connect_to_replica(
         socket.connect(address).await
     };
     let mut connected = Err(io::ErrorKind::NotFound.into());
-    for address in resolver.find(front.replica_address(), true).await?.addresses {
+    for address in resolver.find(&front.replica_address(), true).await?.addresses {
         if connected.is_err() {
             connected = connect(address).await;
         }

@@ -22,12 +22,12 @@ use std::time::Duration;
 
 use guildhall_host::{Host, LockedDisk, Task};
 use guildhall_net::{HttpNet, Identity, NetOptions, ServeOptions, SystemThreads};
-use guildhall_protocol::{Hint, PublicKey, SecretKey};
+use guildhall_protocol::{PublicKey, SecretKey};
 use guildhall_server::{Allow, Server};
 use tokio::net::TcpListener;
 
 use self::listeners::Listeners;
-use self::own_calls::OwnCalls;
+use self::own_calls::{OwnAddresses, OwnCalls};
 use self::reload::Reloader;
 use crate::config::{Config, FILE_NAME, Process, Text, Who};
 use crate::failure::{Failure, OrFail, Outcome};
@@ -171,7 +171,8 @@ async fn start(
     }
 
     let identity = Identity::new(key.seed());
-    let host = Host { disk, ..host(config, index, identity.clone())? };
+    let addresses = OwnAddresses::new(config, &config.hint(key.public()));
+    let host = Host { disk, ..host_of(config, replica, addresses.clone(), identity.clone())? };
     let options = ServeOptions { replica: Some(index), ..ServeOptions::new(host.threads.clone()) };
     let (hint, connections_max) = (config.hint(key.public()), bound.limits.connections_max);
     let report = |damage| _ = opening.damage.set(damage);
@@ -182,6 +183,10 @@ async fn start(
     let server = server.at("open", &config.directory(index))?;
     push.into_iter().for_each(|it| server.wake_by(Arc::new(it)));
     listeners.extend(first_start::begin_if_meant(config, &server));
+    let running = server.clone();
+    listeners.push(Task::spawn(async move {
+        running.tell_addresses(|public, replicas| addresses.set(&public, &replicas)).await;
+    }));
     let running = server.clone();
     let reloader = Reloader {
         started: config.clone(),
@@ -211,14 +216,24 @@ fn listening<T>(address: SocketAddr, result: std::io::Result<T>) -> Outcome<T> {
 
 pub fn host(config: &Config, replica: usize, identity: Identity) -> Outcome<Host> {
     let own = config.replica(replica).expect("it was chosen from the config");
-    host_of(config, own, &config.hint(PublicKey(identity.key())), identity)
+    host_of(
+        config,
+        own,
+        OwnAddresses::new(config, &config.hint(PublicKey(identity.key()))),
+        identity,
+    )
 }
 
-/// That of the process `own`, which calls its own server at `public`.
-fn host_of(config: &Config, own: &Process, public: &Hint, identity: Identity) -> Outcome<Host> {
-    let replicas = Vec::from_iter(config.replica_addresses().into_iter().map(Arc::from));
+/// That of the process `own`.
+fn host_of(
+    config: &Config,
+    own: &Process,
+    addresses: Arc<OwnAddresses>,
+    identity: Identity,
+) -> Outcome<Host> {
+    let server = identity.key();
     let options = NetOptions {
-        replicas: config.addresses_by_number().into_iter().map(Arc::from).collect(),
+        replicas: addresses.numbered.subscribe(),
         allow_private_addresses: config.allow_private_addresses == Some(true),
         allow_loopback: config.allow_private_addresses.is_none() && config.is_on_loopback(),
         source_ip: own.source_ip.as_ref().map(|ip| ip.0),
@@ -228,11 +243,7 @@ fn host_of(config: &Config, own: &Process, public: &Hint, identity: Identity) ->
     let inside =
         Arc::new(HttpNet::new(NetOptions { allow_private_addresses: true, ..options.clone() }));
     let host = guildhall_net::system_host(options);
-    let (server, public) = (public.server.0, public.ways());
-    Ok(Host {
-        net: Arc::new(OwnCalls { server, public, replicas, inside, outside: host.net }),
-        ..host
-    })
+    Ok(Host { net: Arc::new(OwnCalls { server, addresses, inside, outside: host.net }), ..host })
 }
 
 /// What one replica runs by.

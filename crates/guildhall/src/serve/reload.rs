@@ -92,12 +92,11 @@ impl Reloader {
         self.origins.set_quotas(taken.quotas.of_addresses());
         (self.apply)(&taken);
         let keeps_table = |front: usize| later.fronts.get(front) == self.started.fronts.get(front);
-        let is_same = match self.replica {
-            Some(own) => later.replica(own).is_none_or(|table| {
+        let is_same = self.replica.is_none_or(|own| {
+            later.replica(own).is_none_or(|table| {
                 self.started.replica(own).is_some_and(|started| started.listens_as(table))
-            }),
-            None => later.replica_addresses() == self.started.replica_addresses(),
-        };
+            })
+        });
         match taken == later && is_same && self.front.is_none_or(keeps_table) {
             true => Ok(()),
             false => Err(Failure::local("the config has a change that needs a restart")),

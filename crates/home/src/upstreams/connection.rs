@@ -204,6 +204,7 @@ impl Connection {
             }
             Command::Event(event) => event,
             Command::Card(card) => return self.take_card(*card, upstream),
+            Command::RankAnew => return self.take_ways(upstream.card(), upstream),
         };
         match (&event, self.trunk.as_mut().zip(self.machine.trunk())) {
             (Event::Request(..) | Event::Wanted, _) => self.lingering = Some(upstream.clone()),
@@ -228,11 +229,22 @@ impl Connection {
         }
         if card.value.hint != ours.value.hint {
             self.ways = Ways::new(&self.upstreams.base, card.clone(), upstream.owner);
-            self.probes.clear();
-            let (siblings, replicas) = self.ways.counts();
-            self.handle(Event::Moved { siblings, replicas });
+            self.start_anew();
         }
         upstream.state.send_modify(|state| state.card = card);
+    }
+
+    fn take_ways(&mut self, card: Signed<Card>, upstream: &Upstream) {
+        let ways = Ways::new(&self.upstreams.base, card, upstream.owner);
+        if !std::mem::replace(&mut self.ways, ways).has_peers_of(&self.ways) {
+            self.start_anew();
+        }
+    }
+
+    fn start_anew(&mut self) {
+        self.probes.clear();
+        let (siblings, replicas) = self.ways.counts();
+        self.handle(Event::Moved { siblings, replicas });
     }
 
     fn probed(&mut self, peer: usize, reply: Reply, upstream: &Arc<Upstream>) {

@@ -18,7 +18,7 @@ const WARM_AFTER: Duration = Duration::from_secs(2);
 impl Upstreams {
     /// A spare that would be quicker than `own`. Those that are missing are opened for later reads.
     pub(super) fn spare_for(self: &Arc<Self>, own: &Upstream) -> Option<Arc<Upstream>> {
-        let (place, load) = (&self.base.place, own.under_way());
+        let (place, load) = (&self.base.place(), own.under_way());
         // A process that calls the authority itself has no other's link to spare.
         if load < MARGIN || own.trunk().is_some() || !own.is_well() {
             return None;

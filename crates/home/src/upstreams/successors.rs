@@ -90,7 +90,7 @@ impl Upstreams {
             let Entry::Vacant(entry) = announced.entry(tenure) else { return None };
             entry.insert(Instant::now());
         }
-        let owner = self.base.place.owner_of(tenure.0);
+        let owner = self.base.place().owner_of(tenure.0);
         let upstream = successor.is_valid().then(|| self.to(successor, owner))?;
         upstream.report(Event::Wanted);
         let ways = Ways::new(&self.base, successor.clone(), owner);

@@ -21,7 +21,7 @@ pub struct OpenCut {
     pub cut: Cut,
     host: Host,
     config: Arc<Config>,
-    replica: usize,
+    address: String,
     progress: Arc<Progress>,
     /// The blocks that were asked for as they are, and whether the replica had each.
     pub blocks: Mutex<BTreeSet<(TenureId, StreamId, u64, bool)>>,
@@ -38,15 +38,15 @@ async fn next(response: &mut BoxStream<'_, Result<Heard, String>>) -> Result<Pee
 }
 
 impl OpenCut {
-    /// Asks `replica` for a cut of `log`, as a difference from the cut `since`. An error is in words.
+    /// Asks the replica at `address` for a cut of `log`, as a difference from the cut `since`. An error is in words.
     pub async fn ask(
         (host, config): (&Host, &Arc<Config>),
-        (replica, log): (usize, u8),
+        (address, log): (&str, u8),
         (since, seen): (Option<u64>, Seen),
         progress: &Arc<Progress>,
     ) -> Result<(Self, Update), String> {
         let request = ReplicaRequest::Cut { log, logs: config.logs, since, seen };
-        let mut response = hear_replica(host, config, (replica, Lane::History), &request);
+        let mut response = hear_replica(host, config, (address, Lane::History), &request);
         let PeerFrame::Cut(cut) = next(&mut response).await? else {
             return Err("it did not send a cut".into());
         };
@@ -61,7 +61,7 @@ impl OpenCut {
             cut,
             host: host.clone(),
             config: config.clone(),
-            replica,
+            address: address.into(),
             progress: progress.clone(),
             blocks: Mutex::default(),
             _response: Mutex::new(response),
@@ -82,7 +82,7 @@ impl Source for OpenCut {
     ) -> Result<Found, CopyError> {
         let cut = Some(self.cut.id);
         let request = ReplicaRequest::Read { tenure, stream, wanted: wanted.clone(), cut };
-        let way = (self.replica, Lane::History);
+        let way = (&*self.address, Lane::History);
         let mut response = hear_replica(&self.host, &self.config, way, &request);
         let Ok(PeerFrame::Found(found)) = next(&mut response).await else {
             return Err(CopyError::Unsent);

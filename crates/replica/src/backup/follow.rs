@@ -24,7 +24,7 @@ use super::fetch::OpenCut;
 use super::label::Label;
 use super::part::Part;
 use super::{BackupError, Progress};
-use crate::Config;
+use crate::{Config, Hearsay};
 
 /// How many damaged blocks are fetched side by side.
 const BLOCKS_AT_ONCE: usize = 8;
@@ -36,8 +36,8 @@ pub struct Follower {
     log: u8,
     /// See [`Label::row`].
     row: guildhall_machine::Process,
-    /// Those to try, the present one first.
-    replicas: Vec<usize>,
+    /// The number and the address of the one that it reads from, once it has.
+    pub source: Option<(usize, String)>,
     /// Its view and label are those of the last round, published or not.
     pub part: Part,
     /// The last round, if it worked. Its cut is still open.
@@ -78,65 +78,73 @@ impl Sink for Staged {
 }
 
 impl Follower {
-    /// It reads from any replica that serves, or `only` from one.
-    pub fn new(host: &Host, config: &Arc<Config>, part: Part, only: Option<usize>) -> Self {
-        // A log's leader has the most to do, and is at first the replica of its number.
-        let (log, numbers) = (part.log, Vec::from_iter(config.members().into_keys()));
-        let all =
-            (1..=numbers.len()).map(|step| numbers[(usize::from(log) + step) % numbers.len()]);
+    pub fn new(host: &Host, config: &Arc<Config>, part: Part) -> Self {
         Self {
             host: host.clone(),
             config: config.clone(),
-            log,
+            log: part.log,
             row: part.label.as_ref().and_then(|it| it.row).unwrap_or_else(|| host.random.bytes()),
-            replicas: only.map_or_else(|| all.collect(), |replica| vec![replica]),
+            source: None,
             part,
             last: None,
             fetched: Arc::default(),
         }
     }
 
-    /// Stages a checkpoint that may be published. Gives up once `patience` has passed with no progress.
+    /// Stages a checkpoint that may be published, from any of the `replicas` that serves, or `only`
+    /// from one. Gives up once `patience` has passed with no progress.
     pub async fn stage(
         &mut self,
+        (replicas, only): (&Hearsay, Option<usize>),
         patience: Duration,
         progress: &Arc<Progress>,
     ) -> Result<(), BackupError> {
+        // A log's leader has the most to do, and is at first the replica of its rank.
+        let spare = replicas.present().keys().cycle().nth(usize::from(self.log) + 1);
+        let first = self.source.as_ref().map(|(number, _)| number).or(spare);
+        let mut sources = replicas.to_ask(first.copied().unwrap_or(0));
+        sources.retain(|(number, _)| only.is_none_or(|only| only == *number));
         let (mut moved, mut reasons) = ((Instant::now(), self.part.store.size()), BTreeMap::new());
         self.part.store.stage();
-        loop {
-            match self.round(progress).await {
-                Ok(true) => return Ok(()),
-                Ok(false) => continue,
-                Err(BackupError::Unreachable { reason, .. }) => {
-                    reasons.insert(self.replicas[0], reason);
+        for source in sources.iter().cycle() {
+            self.source = Some(source.clone());
+            let reason = loop {
+                match self.round(&source.1, progress).await {
+                    Ok(true) => return Ok(()),
+                    Ok(false) => {}
+                    Err(BackupError::Unreachable { reason, .. }) => break reason,
+                    Err(error) => return Err(error),
                 }
-                Err(error) => return Err(error),
-            }
-            self.replicas.rotate_left(1);
+            };
+            reasons.insert(source, reason);
             if moved.1 != self.part.store.size() {
                 moved = (Instant::now(), self.part.store.size());
             }
-            if reasons.len() == self.replicas.len() {
+            if reasons.len() == sources.len() {
                 if moved.0.elapsed() >= patience {
                     let each =
-                        reasons.iter().map(|(replica, it)| format!("replica {replica}: {it}"));
+                        reasons.iter().map(|((number, _), it)| format!("replica {number}: {it}"));
                     let reason = Vec::from_iter(each).join("; ");
                     return Err(BackupError::Unreachable { log: self.log, reason });
                 }
                 sleep(RETRY_MAX).await;
             }
         }
+        let reason = "the server no longer has that replica".into();
+        Err(BackupError::Unreachable { log: self.log, reason })
     }
 
     /// Stages a checkpoint of the next cut. Returns whether that may be published.
-    async fn round(&mut self, progress: &Arc<Progress>) -> Result<bool, BackupError> {
+    async fn round(
+        &mut self,
+        address: &str,
+        progress: &Arc<Progress>,
+    ) -> Result<bool, BackupError> {
         let (log, last) = (self.log, self.last.take());
         let unreachable = |reason| BackupError::Unreachable { log, reason };
         let since = last.as_ref().map(|last| last.source.cut.id);
         let since = (since, self.part.view.lineage.seen_by(self.row));
-        let asked =
-            OpenCut::ask((&self.host, &self.config), (self.replicas[0], log), since, progress);
+        let asked = OpenCut::ask((&self.host, &self.config), (address, log), since, progress);
         let (source, update) = asked.await.map_err(unreachable)?;
         drop(last);
         let (archive, view) = (self.part.archive.clone(), self.part.view.clone());

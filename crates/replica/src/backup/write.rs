@@ -14,8 +14,9 @@ use tokio::time::Instant;
 use super::directory::{Directory, count_logs, list};
 use super::follow::Follower;
 use super::{BackupError, Damage, Progress, Summary};
-use crate::Config;
+use crate::peer::{PeerFrame, ReplicaRequest, ask_at};
 use crate::upkeep::PATROL_PAUSE;
+use crate::{Config, Hearsay, by_number};
 
 /// An empty file that keeps a refusal whose reason may pass.
 const REFUSED: &str = "refused";
@@ -25,6 +26,7 @@ pub struct Backup {
     host: Host,
     config: Arc<Config>,
     directory: Directory,
+    replicas: Hearsay,
     only: Option<usize>,
     /// One for each log, or none if the files must be read first.
     followers: Vec<Follower>,
@@ -51,6 +53,7 @@ impl Backup {
         Ok(Self {
             host: host.clone(),
             directory: Directory::new(host, path, config.logs),
+            replicas: Hearsay::new(by_number(&config.replicas)),
             config: Arc::new(config),
             only,
             followers: Vec::new(),
@@ -88,6 +91,22 @@ impl Backup {
         updated
     }
 
+    /// Also looks for the server where a later `config` has its replicas.
+    pub fn reload(&mut self, config: &Config) {
+        self.replicas.list(by_number(&config.replicas));
+    }
+
+    /// Has a replica that has just served say where the others are.
+    async fn ask_for_replicas(&mut self) {
+        let Some((_, address)) = self.followers.first().and_then(|it| it.source.as_ref()) else {
+            return;
+        };
+        let answer = ask_at(&self.host, &self.config, address, &ReplicaRequest::Replicas).await;
+        if let Some(PeerFrame::Replicas(heard)) = answer {
+            self.replicas.hear(heard);
+        }
+    }
+
     /// The files that were found damaged since the last call. An update that succeeds has mended them.
     pub fn take_mended(&mut self) -> BTreeSet<PathBuf> {
         std::mem::take(&mut self.mended)
@@ -119,7 +138,8 @@ impl Backup {
         if self.followers.is_empty() || self.read_at.elapsed() >= PATROL_PAUSE {
             self.read(progress).await?;
         }
-        let staged = self.followers.iter_mut().map(|follower| follower.stage(patience, progress));
+        let sources = (&self.replicas, self.only);
+        let staged = self.followers.iter_mut().map(|it| it.stage(sources, patience, progress));
         let errors = join_all(staged).await.into_iter().filter_map(Result::err);
         let rank = |error: &BackupError| match error {
             BackupError::Parted { may_pass, .. } => u8::from(*may_pass),
@@ -128,6 +148,7 @@ impl Backup {
         };
         errors.min_by_key(rank).map_or(Ok(()), Err)?;
         self.publish().await?;
+        self.ask_for_replicas().await;
         self.directory.summarize(self.followers.iter().map(|it| &it.part), Damage::default())
     }
 
@@ -147,8 +168,7 @@ impl Backup {
             each.into_iter().collect::<Result<(), _>>().map(|()| parts)
         };
         let parts = self.host.threads.bulk(prepare).await?.into_iter();
-        self.followers =
-            parts.map(|it| Follower::new(&self.host, &self.config, it, self.only)).collect();
+        self.followers = parts.map(|it| Follower::new(&self.host, &self.config, it)).collect();
         Ok(())
     }
 

@@ -12,7 +12,7 @@ mod volumes;
 pub use calls::Calls;
 pub use chores::Chores;
 pub use pairing::Pair;
-pub use reading::{Floor, Peer, Reading, SCARCE_DIVISOR};
+pub use reading::{Floor, Peer, Reading, SCARCE_DIVISOR, Voters};
 pub use stamps::{Contents, Stamp};
 pub use usage::Usage;
 pub use volumes::Volumes;

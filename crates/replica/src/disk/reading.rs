@@ -33,9 +33,18 @@ pub enum Peer {
 }
 
 impl Peer {
-    pub(crate) fn for_history(self) -> Self {
-        if let Self::Heard(reading) = self { Self::Heard(reading.for_history()) } else { self }
+    pub(crate) fn map(self, change: impl Fn(Reading) -> Reading) -> Self {
+        if let Self::Heard(reading) = self { Self::Heard(change(reading)) } else { self }
     }
+}
+
+/// One log's present voters. No commit waits for a learner, so its room helps nobody.
+pub struct Voters {
+    pub others: Vec<Peer>,
+    /// Whether this replica is one of them.
+    pub has_own: bool,
+    /// So many must have room. It does not fall when some are voted out.
+    pub majority: usize,
 }
 
 /// How far a kind of request may fill the disk.
@@ -86,27 +95,28 @@ impl Reading {
         }
     }
 
-    /// The room that a quorum has above `floor`.
-    pub(crate) fn quorum_room(self, peers: &[Peer], floor: Floor) -> i64 {
+    /// The room that a quorum of `voters` has above `floor`. This replica is not among them unless
+    /// it votes, and stands in for those that have not been asked.
+    pub(crate) fn quorum_room(self, voters: &Voters, floor: Floor) -> i64 {
         let own = self.room(floor);
-        let rooms = peers.iter().filter_map(|peer| match peer {
+        let rooms = voters.others.iter().filter_map(|peer| match peer {
             Peer::Unasked => Some(own),
             Peer::Silent => None,
             Peer::Heard(reading) => Some(reading.room(floor)),
         });
-        let mut rooms = Vec::from_iter(rooms.chain([own]));
+        let mut rooms = Vec::from_iter(rooms.chain(voters.has_own.then_some(own)));
         rooms.sort_unstable();
-        rooms[(rooms.len() - 1) / 2]
+        rooms.get(rooms.len().saturating_sub(voters.majority)).copied().unwrap_or(own)
     }
 
-    /// Whether this replica should leave the logs to the others: holding what they hold would
-    /// take half of its reserve, and most are clearly better off.
-    pub(crate) fn should_sit_out(self, peers: &[Peer]) -> bool {
+    /// Whether this replica should leave a log to its other `voters`: holding what they hold would
+    /// take half of its reserve, and a majority is clearly better off.
+    pub(crate) fn should_sit_out(self, voters: &Voters) -> bool {
         let heard = |peer: &Peer| if let Peer::Heard(it) = peer { Some(*it) } else { None };
-        let mut others = Vec::from_iter(peers.iter().filter_map(heard));
+        let mut others = Vec::from_iter(voters.others.iter().filter_map(heard));
         others.sort_by_key(|it| std::cmp::Reverse(it.slack_bytes));
         // The last two of the roomiest majority.
-        let Some([.., one, other]) = others.get(..peers.len().div_ceil(2) + 1) else {
+        let Some([.., one, other]) = others.get(..voters.majority) else {
             return false;
         };
         let is_short = |[own, one, other]: [Self; 3], lacking_bytes: i64| {

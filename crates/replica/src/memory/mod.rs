@@ -125,7 +125,7 @@ impl Memory {
     /// Lets in a command that adds at most `bytes` to a copy. A refusal does not depend on their number.
     pub async fn book(&self, bytes: u64) -> Result<Booking<'_>, Problem> {
         // All replicas let commands in at once.
-        let replicas = self.logs[0].config.members().len().max(3) as u64;
+        let replicas = self.logs[0].config.lineup().members().len().max(3) as u64;
         self.copies.book(bytes, async || Ok(self.room().ok_or(Problem::Full)? / replicas)).await
     }
 
@@ -156,8 +156,8 @@ impl Memory {
 
     /// Forgets the memory of replicas that have left.
     fn forget_former(&self) {
-        let (host, members) = (&self.logs[0].host, self.logs[0].config.members());
-        let former = (0..REPLICAS_MAX).filter(|it| !members.contains_key(it));
+        let (host, lineup) = (&self.logs[0].host, self.logs[0].config.lineup());
+        let former = (0..REPLICAS_MAX).filter(|it| !lineup.members().contains_key(it));
         former.for_each(|replica| self.note(replica, host.memory_bytes));
     }
 

@@ -1,7 +1,7 @@
 //! Keeps a reserve of disk, so that a full server can still be read, moderated and emptied.
 //!
-//! Room is judged before a command is proposed, never in the machine, and by the second roomiest
-//! replica. Whatever only adds stops at the reserve. What removes may enter it, within an allowance
+//! Room is judged before a command is proposed, never in the machine, and by the roomiest majority
+//! of voters. Whatever only adds stops at the reserve. What removes may enter it, within an allowance
 //! for its author and down to a floor for their role. The server's own commands always pass.
 //! A group's additions also stop at [its share](shares), and [leaves] have room of their own.
 
@@ -10,6 +10,7 @@ mod shares;
 mod watch;
 
 use std::collections::HashMap;
+use std::convert::identity;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -23,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bookings::{Booking, Bookings};
 use crate::content_bytes;
-use crate::disk::{Floor, Peer, Reading, Volumes};
+use crate::disk::{Floor, Peer, Reading, Volumes, Voters};
 use crate::shard::Shard;
 use crate::{Admission, Config, Load};
 
@@ -85,34 +86,45 @@ impl Space {
         self.shards.iter().map(|shard| shard.state.usage.applied_bytes()).sum()
     }
 
-    /// This replica's reading and its peers', less what has been applied since each was taken.
-    fn readings(&self) -> (Reading, Vec<Peer>) {
+    /// This replica's reading and those of each log's voters, less what has been applied since each
+    /// was taken, and as `part` shows them.
+    fn readings(&self, part: fn(Reading) -> Reading) -> (Reading, Vec<Voters>) {
+        let (lineup, own) = (self.config.lineup(), self.config.replica);
         let (state, applied) = (self.state.lock(), self.applied_bytes());
-        let now = |reading: Reading, then| reading.after(applied.saturating_sub(then));
-        let peers = self.config.peers().map(|it| state.peers.get(&it).copied().unwrap_or_default());
-        let peers = peers.map(|(peer, then)| match peer {
-            Peer::Heard(reading) => Peer::Heard(now(reading, then)),
-            unheard => unheard,
+        let now = |reading: Reading, then| part(reading.after(applied.saturating_sub(then)));
+        let peer = |number| {
+            let (peer, then) = state.peers.get(number).copied().unwrap_or_default();
+            peer.map(|reading| now(reading, then))
+        };
+        let mut logs = Vec::from_iter(lineup.voters());
+        logs.dedup();
+        let logs = logs.into_iter().map(|voters| Voters {
+            others: voters.iter().filter(|it| **it != own).map(peer).collect(),
+            has_own: voters.contains(&own),
+            majority: lineup.full_majority(voters),
         });
-        (now(state.own.0, state.own.1), peers.collect())
+        (now(state.own.0, state.own.1), logs.collect())
     }
 
     fn own(&self) -> Reading {
-        self.readings().0
+        let (reading, then) = self.state.lock().own;
+        reading.after(self.applied_bytes().saturating_sub(then))
+    }
+
+    fn room_in(&self, part: fn(Reading) -> Reading, floor: Floor) -> (i64, i64) {
+        let (own, logs) = self.readings(part);
+        let rooms = logs.iter().map(|voters| own.quorum_room(voters, floor));
+        (rooms.min().expect("a server has a log"), own.reserve_bytes)
     }
 
     /// The server's room above `floor`, and this replica's reserve.
     fn room(&self, floor: Floor) -> (i64, i64) {
-        let (own, peers) = self.readings();
-        (own.quorum_room(&peers, floor), own.reserve_bytes)
+        self.room_in(identity, floor)
     }
 
     /// As [`Self::room`], on the volumes that history ends up on.
     fn room_for_history(&self, floor: Floor) -> (i64, i64) {
-        let (own, peers) = self.readings();
-        let (own, peers) =
-            (own.for_history(), Vec::from_iter(peers.into_iter().map(Peer::for_history)));
-        (own.quorum_room(&peers, floor), own.reserve_bytes)
+        self.room_in(Reading::for_history, floor)
     }
 
     /// As [`Self::room`], for a group that must leave `kept` bytes free for others' history.

@@ -1,5 +1,6 @@
 //! Keeps the readings fresh. Replicas exchange them only while one of them is low.
 
+use std::convert::identity;
 use std::io;
 use std::sync::atomic::Ordering;
 
@@ -81,10 +82,10 @@ impl Space {
     pub(crate) async fn keep_exchanging(&self, replica: usize) {
         let mut measured = self.measured.subscribe();
         loop {
-            let (own, peers) = self.readings();
+            let (own, logs) = self.readings(identity);
             let is_low = |peer: &Peer| matches!(peer, Peer::Heard(reading) if reading.is_low());
             let mut peer = Peer::Unasked;
-            if own.is_low() || peers.iter().any(is_low) {
+            if own.is_low() || logs.iter().flat_map(|it| &it.others).any(is_low) {
                 let request = ReplicaRequest::Space { from: self.config.replica, reading: own };
                 let answer = ask_replica(&self.host, &self.config, replica, &request);
                 peer = match timeout(3 * UPKEEP_PERIOD, answer).await {
@@ -108,9 +109,9 @@ impl Space {
 
     /// Tells the logs and the operator what follows from the latest readings.
     fn react(&self) {
-        let (own, peers) = self.readings();
-        let (is_full, sits_out) =
-            (own.quorum_room(&peers, Floor::Additions) < 0, own.should_sit_out(&peers));
+        let (own, logs) = self.readings(identity);
+        let is_full = !self.has_room(Floor::Additions);
+        let sits_out = logs.iter().all(|voters| own.should_sit_out(voters));
         let (history_room, _) = self.room_for_history(Floor::Additions);
         let state = &mut *self.state.lock();
         match (std::mem::replace(&mut state.was_full, is_full), is_full) {

@@ -106,5 +106,5 @@ async fn poll(ShardState { host, config, comparison, .. }: &ShardState, log: u8)
             _ => {}
         }
     }
-    (against >= 2 && 2 * against > config.members().len()).then_some(false)
+    (against >= 2 && 2 * against > config.lineup().members().len()).then_some(false)
 }

@@ -81,6 +81,9 @@ pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answe
             let shard = replica.shards.get(usize::from(log)).filter(|_| is_whole);
             return Ok(shard.map_or(PeerFrame::No, |it| PeerFrame::Standing(it.log.report())));
         }
+        ReplicaRequest::Replicas => {
+            return Ok(PeerFrame::Replicas(replica.config.lineup().addresses()));
+        }
         ReplicaRequest::Fit { waited_periods } => {
             return Ok(if replica.is_fit(waited_periods) { PeerFrame::Yes } else { PeerFrame::No });
         }

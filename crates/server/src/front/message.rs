@@ -5,13 +5,17 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use guildhall_machine::Known;
-use guildhall_protocol::{Card, ChainPart, Frame, GroupId, PublicKey, Signed, decode_message};
+use guildhall_protocol::{
+    Card, ChainPart, Frame, GroupId, PublicKey, Signed, decode_with_additions, encode,
+};
+use guildhall_replica::Addresses;
 use serde::{Deserialize, Serialize};
 
 use crate::Build;
 
 /// The first byte of an [`Update`], which no client's frame starts with.
 const UPDATE_TAG: u8 = 0x7c;
+const REPLICAS_ADDITION: u8 = 0;
 
 /// One front, now.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -68,20 +72,33 @@ pub(crate) enum Update {
     Accounts(Vec<PublicKey>),
     Unregistered(Vec<PublicKey>),
     KeyChanges(Vec<(PublicKey, Option<guildhall_protocol::KeyChange>)>),
-    /// Ends the whole directory, and recurs if the card changes.
+    /// Ends the whole directory, and recurs if the card or the replicas change.
     Whole {
         card: Box<Signed<Card>>,
         introductions_max: u32,
+        /// An addition, which 0.7.0 neither sends nor reads.
+        #[serde(skip)]
+        replicas: Addresses,
     },
 }
 
 impl Update {
     pub fn to_bytes(&self) -> Bytes {
-        Frame::prefixed(&(UPDATE_TAG, self), 256)
+        match self {
+            Self::Whole { replicas, .. } => {
+                Frame::prefixed(&(UPDATE_TAG, self, REPLICAS_ADDITION, encode(replicas)), 256)
+            }
+            _ => Frame::prefixed(&(UPDATE_TAG, self), 256),
+        }
     }
 
     /// `None` if the frame is of another kind, as a problem is.
     pub fn from_prefixed(frame: &[u8]) -> Option<Self> {
-        decode_message(frame.get(4..)?.strip_prefix(&[UPDATE_TAG])?).ok()
+        let (mut update, additions) =
+            decode_with_additions(frame.get(4..)?.strip_prefix(&[UPDATE_TAG])?).ok()?;
+        if let Self::Whole { replicas, .. } = &mut update {
+            *replicas = additions.get(REPLICAS_ADDITION).unwrap_or_default();
+        }
+        Some(update)
     }
 }

@@ -90,7 +90,7 @@ impl Mirror {
                     self.key_changes.extend(change.map(|it| (user, it)));
                 }
             }
-            Update::Whole { card, introductions_max } => {
+            Update::Whole { card, introductions_max, .. } => {
                 (self.card, self.introductions_max) = (Some(*card), introductions_max);
                 self.arriving.take().into_iter().for_each(|whole| self.accounts = whole);
             }
@@ -145,7 +145,11 @@ mod tests {
         mirror.begin_watch();
         mirror.apply(Update::Accounts(vec![kept]));
         assert!(mirror.has_account(&lost) && mirror.has_account(&kept));
-        mirror.apply(Update::Whole { card: card(0).into(), introductions_max: 1 });
+        mirror.apply(Update::Whole {
+            card: card(0).into(),
+            introductions_max: 1,
+            replicas: <_>::default(),
+        });
         assert!(!mirror.has_account(&lost) && mirror.has_account(&kept));
         mirror.apply(Update::Unregistered(vec![kept]));
         assert!(!mirror.has_account(&kept));
@@ -157,7 +161,11 @@ mod tests {
         mirror.begin_watch();
         mirror.apply(Update::Accounts(vec![closed]));
         mirror.apply(Update::Unregistered(vec![closed]));
-        mirror.apply(Update::Whole { card: card(0).into(), introductions_max: 1 });
+        mirror.apply(Update::Whole {
+            card: card(0).into(),
+            introductions_max: 1,
+            replicas: <_>::default(),
+        });
         assert!(!mirror.has_account(&closed));
     }
 }

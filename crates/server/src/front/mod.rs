@@ -9,17 +9,19 @@ mod mirror;
 pub(crate) mod reports;
 mod uplink;
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use guildhall_flow::WAIT_LIMIT;
 use guildhall_home::{Home, Place};
 use guildhall_host::{Handler, Host, Incoming, Response, Route};
 use guildhall_protocol::limits::STATUS_PERIOD;
 use guildhall_protocol::{DecodeError, GroupId, Hint, Problem, Request, Status, Wanted};
-use guildhall_replica::{Answer, Reply, Serving, one};
+use guildhall_replica::{Addresses, Answer, Reply, Serving, by_number, one};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -33,7 +35,7 @@ use crate::users::{DRAIN, ServesUsers, answer_user};
 pub struct FrontConfig {
     /// The server's key and public addresses.
     pub hint: Hint,
-    /// Where the replicas call each other. There is at least one.
+    /// Where it first asks for the replicas, by number. One that none has is left empty, but not all.
     pub replicas: Vec<String>,
     /// This front's number.
     pub front: usize,
@@ -64,43 +66,58 @@ pub struct Front {
 impl Front {
     /// It serves once a replica has sent it the directory. `host` must prove the server's key.
     pub fn start(host: Host, config: FrontConfig) -> Arc<Self> {
-        let FrontConfig { hint, replicas, front, .. } = config.clone();
-        let (serving, count) = (Serving::new(host), replicas.len());
+        let serving = Serving::new(host);
         serving.start_tasks();
+        let place = Place::of_front(config.hint.server, &by_number(&config.replicas), config.front);
         let uplink = Uplink::new(serving.clone(), config);
-        let place = Place { hint, replicas, replica: count + front, ranked: None };
         let home = Home::start(serving.clone(), place, Mirrored(uplink.clone()), None);
         let (draining, unanswered) = Default::default();
         let front = Arc::new(Self { uplink, home, draining, unanswered });
         serving.spawn(front.uplink.clone().follow());
         serving.spawn(front.clone().shed_when_cut_off());
-        (0..count).for_each(|replica| serving.spawn(front.clone().report_to(replica)));
+        serving.spawn(front.clone().follow_replicas());
         front
+    }
+
+    /// Also looks for the server at these `replicas`, which are as in [`FrontConfig`].
+    pub fn reload(&self, replicas: &[String]) {
+        self.uplink.replicas.send_modify(|known| known.list(by_number(replicas)));
+    }
+
+    /// Calls `tell` with the replicas' addresses, now and at each change.
+    pub async fn tell_addresses(&self, tell: impl Fn(Addresses)) -> Infallible {
+        let mut known = self.uplink.replicas.subscribe();
+        loop {
+            let present = known.borrow_and_update().present().clone();
+            tell(present);
+            let _ = known.changed().await;
+        }
     }
 
     /// The front's status.
     pub fn status(&self) -> FrontStatus {
         let Uplink { serving, config, .. } = &*self.uplink;
+        let follows = self.uplink.standing.borrow().replica.0;
         FrontStatus {
             server: config.hint.server,
             build: Build::current(),
             front: config.front,
             address: config.address.clone(),
             serving: self.is_serving(),
-            follows: self.uplink.replica(),
+            follows,
             open_tails: serving.fanout.open_tails(),
             limits_fired: serving.admission.fired(),
             not_reloaded: None,
             failed_calls: crate::failed_calls::shown(
                 serving.host.net.failed_calls(),
-                &config.replicas,
+                self.uplink.replicas.borrow().present().values(),
             ),
         }
     }
 
     /// The address of the replica that it follows.
-    pub fn replica_address(&self) -> &str {
-        &self.uplink.config.replicas[self.uplink.replica()]
+    pub fn replica_address(&self) -> String {
+        self.uplink.replica()
     }
 
     /// Resolves if the front turns out not to belong to its replicas, before it has ever served.
@@ -133,16 +150,31 @@ impl Front {
         }
     }
 
-    async fn report_to(self: Arc<Self>, replica: usize) {
+    /// Has the home go through the present replicas, and reports to each.
+    async fn follow_replicas(self: Arc<Self>) {
+        let (config, mut known) = (&self.uplink.config, self.uplink.replicas.subscribe());
         loop {
-            let _ = self.uplink.ask(replica, &FrontRequest::Report(self.status())).await;
+            let present = known.borrow_and_update().present().clone();
+            self.home.move_to(Place::of_front(config.hint.server, &present, config.front));
+            tokio::select! {
+                biased;
+                _ = known.wait_for(|it| *it.present() != present) => {}
+                _ = join_all(present.values().map(|address| self.report_to(address))) => {}
+            }
+        }
+    }
+
+    async fn report_to(&self, address: &str) {
+        loop {
+            let _ = self.uplink.ask(address, &FrontRequest::Report(self.status())).await;
             sleep(STATUS_PERIOD).await;
         }
     }
 
     /// It tries once. The user's client is the layer that knows what may be sent again.
     async fn pass_to_replica(&self, body: Bytes) -> Answer {
-        let call = self.uplink.call(self.uplink.replica(), Route::Client, body);
+        let address = self.uplink.replica();
+        let call = self.uplink.call(&address, Route::Client, body);
         let (unanswered, frames) =
             (self.unanswered.subscribe(), call.await.or(Err(Problem::Unavailable))?);
         let next = async |(mut frames, unanswered): (guildhall_host::Frames, _)| {

@@ -1,5 +1,6 @@
 //! A front's calls to its replicas. It follows one at a time, and that is its home's directory.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,7 +11,7 @@ use guildhall_host::{Call, Frames, Lane, NetError, Route};
 use guildhall_machine::Known;
 use guildhall_protocol::limits::STATUS_PERIOD;
 use guildhall_protocol::{Card, ChainPart, GroupId, Problem, PublicKey, Signed, encode_versioned};
-use guildhall_replica::{Notice, Serving};
+use guildhall_replica::{Hearsay, Notice, Serving, by_number};
 use parking_lot::RwLock;
 use tokio::sync::{broadcast, watch};
 use tokio::time::{sleep, timeout};
@@ -25,8 +26,8 @@ const NOTICES_MAX: usize = 1024;
 /// How a front stands with its replicas.
 #[derive(Clone, Default)]
 pub(super) struct Standing {
-    /// The one that it follows, or is trying.
-    pub replica: usize,
+    /// The number and the address of the one that it follows, or is trying.
+    pub replica: (usize, String),
     /// It has the directory, and some replica has answered its latest try.
     pub is_connected: bool,
     /// Why the front can never have the directory.
@@ -37,6 +38,7 @@ pub(super) struct Uplink {
     pub serving: Arc<Serving>,
     pub config: FrontConfig,
     pub standing: watch::Sender<Standing>,
+    pub replicas: watch::Sender<Hearsay>,
     mirror: RwLock<Mirror>,
     notices: broadcast::Sender<Notice>,
 }
@@ -51,8 +53,11 @@ enum Ended {
 
 impl Uplink {
     pub fn new(serving: Arc<Serving>, config: FrontConfig) -> Arc<Self> {
-        let standing = Standing { replica: config.front % config.replicas.len(), ..<_>::default() };
+        let listed = by_number(&config.replicas);
+        let first = listed.clone().into_iter().nth(config.front % listed.len());
+        let standing = Standing { replica: first.expect("it is in range"), ..<_>::default() };
         Arc::new(Self {
+            replicas: watch::Sender::new(Hearsay::new(listed)),
             mirror: RwLock::new(Mirror::new(serving.host.memory_bytes)),
             standing: watch::Sender::new(standing),
             notices: broadcast::Sender::new(NOTICES_MAX),
@@ -61,17 +66,13 @@ impl Uplink {
         })
     }
 
-    pub fn replica(&self) -> usize {
-        self.standing.borrow().replica
+    /// The address of the one that it follows.
+    pub fn replica(&self) -> String {
+        self.standing.borrow().replica.1.clone()
     }
 
-    pub async fn call(
-        &self,
-        replica: usize,
-        route: Route,
-        body: Bytes,
-    ) -> Result<Frames, NetError> {
-        let (server, address) = (self.config.hint.server.0, self.config.replicas[replica].as_str());
+    pub async fn call(&self, address: &str, route: Route, body: Bytes) -> Result<Frames, NetError> {
+        let server = self.config.hint.server.0;
         let call = Call { server, address: address.into(), lane: Lane::Live, route, body };
         Ok(Frames::new(self.serving.host.net.call(call).await?, Route::Front.request_bytes_max())
             .skipping(guildhall_protocol::Frame::is_skipped))
@@ -82,21 +83,28 @@ impl Uplink {
     /// A replica with no quorum still passes requests up its trunks. So the front stays connected
     /// for as long as any answers at all.
     pub async fn follow(self: Arc<Self>) {
-        let (count, mut failures, mut unheard, mut refusal) =
-            (self.config.replicas.len(), 0, 0, None);
+        let (mut failures, mut unheard, mut refusal) = (0, 0, None);
+        let first = self.standing.borrow().replica.0;
+        let mut turn = self.replicas.borrow().to_ask(first);
         loop {
-            let replica = self.replica();
-            (failures, unheard, refusal) = match self.watch(replica).await {
+            let (number, address) = turn[0].clone();
+            (failures, unheard, refusal) = match self.watch(&address).await {
                 Ended::Followed => (0, 0, None),
                 Ended::Heard => (failures + 1, 0, None),
                 Ended::Unheard(cause) => (failures + 1, unheard + 1, refusal.or(cause)),
             };
+            turn.rotate_left(1);
+            let all = self.replicas.borrow().to_ask(number + 1);
+            if failures == 0 || BTreeSet::from_iter(&all) != BTreeSet::from_iter(&turn) {
+                turn = all;
+            }
+            let count = turn.len();
             if unheard == count && refusal.is_none() {
-                tracing::warn!(replicas = ?self.config.replicas, "no replica answers, so this front does not serve");
+                tracing::warn!(replicas = ?turn, "no replica answers, so this front does not serve");
             }
             let is_refused = unheard >= count && self.mirror.read().card.is_none();
             self.standing.send_modify(|standing| {
-                standing.replica = (replica + 1) % count;
+                standing.replica = turn[0].clone();
                 standing.is_connected &= unheard < count;
                 standing.refusal = refusal.clone().filter(|_| is_refused);
             });
@@ -105,12 +113,14 @@ impl Uplink {
         }
     }
 
-    async fn watch(&self, replica: usize) -> Ended {
-        let (silence, address) = (2 * STATUS_PERIOD, self.config.replicas[replica].clone());
-        let call = self.call(replica, Route::Front, encode_versioned(&FrontRequest::Watch));
+    async fn watch(&self, address: &str) -> Ended {
+        let silence = 2 * STATUS_PERIOD;
+        let call = self.call(address, Route::Front, encode_versioned(&FrontRequest::Watch));
         let mut frames = match timeout(silence, call).await {
             Ok(Ok(frames)) => frames,
-            Ok(Err(NetError::WrongKey)) => return Ended::Unheard(Some(FrontRefusal::Key(address))),
+            Ok(Err(NetError::WrongKey)) => {
+                return Ended::Unheard(Some(FrontRefusal::Key(address.into())));
+            }
             _ => return Ended::Unheard(None),
         };
         self.mirror.write().begin_watch();
@@ -119,10 +129,11 @@ impl Uplink {
             if let Err(version) =
                 self.serving.versions.check_answer(self.config.hint.server, &frame)
             {
-                return Ended::Unheard(Some(FrontRefusal::Version(address, version)));
+                return Ended::Unheard(Some(FrontRefusal::Version(address.into(), version)));
             }
             let Some(update) = Update::from_prefixed(&frame) else { break };
-            if matches!(update, Update::Whole { .. }) {
+            if let Update::Whole { replicas, .. } = &update {
+                self.replicas.send_modify(|known| known.hear(replicas.clone()));
                 ended = Ended::Followed;
             }
             self.apply(update);
@@ -139,10 +150,10 @@ impl Uplink {
         changed.into_iter().for_each(|group| _ = self.notices.send(Notice::Chain(group)));
     }
 
-    pub async fn ask(&self, replica: usize, request: &FrontRequest) -> Result<Update, Problem> {
+    pub async fn ask(&self, address: &str, request: &FrontRequest) -> Result<Update, Problem> {
         let answer = async {
             let mut frames =
-                self.call(replica, Route::Front, encode_versioned(request)).await.ok()?;
+                self.call(address, Route::Front, encode_versioned(request)).await.ok()?;
             Update::from_prefixed(&frames.next_prefixed().await.ok()??)
         };
         timeout(WAIT_LIMIT, answer).await.ok().flatten().ok_or(Problem::Unavailable)
@@ -151,7 +162,7 @@ impl Uplink {
     /// Returns once the mirror has what the replica answers.
     async fn catch_up(&self, request: FrontRequest) -> Result<(), Problem> {
         let (update, mut notices) =
-            (self.ask(self.replica(), &request).await?, self.notices.subscribe());
+            (self.ask(&self.replica(), &request).await?, self.notices.subscribe());
         let chain =
             if let Update::Known(Some(it)) = &update { Some(it.chain.clone()) } else { None };
         self.apply(update);
@@ -220,7 +231,7 @@ impl Directory for Mirrored {
         self.0.serving.spawn(async move {
             while let Some(part) = news.upgrade().map(|it| it.chain.part(0, it.card.clone()))
                 && let request = (FrontRequest::Hear { speaker: None, group, part })
-                && uplink.ask(uplink.replica(), &request).await.is_err()
+                && uplink.ask(&uplink.replica(), &request).await.is_err()
             {
                 sleep(UPKEEP_PERIOD).await;
             }

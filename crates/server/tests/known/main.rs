@@ -9,12 +9,10 @@
 mod harness;
 
 mod crowds;
-mod damaged_starts;
 mod greedy_users;
 mod healed_splits;
 mod leaving;
 mod leftovers;
-mod moved_replicas;
 mod silent_hints;
 mod slow_phones;
 #[allow(dead_code)]

@@ -166,7 +166,7 @@ impl Driver {
         let is_released = matches!(tenure.phase, Phase::Released { .. });
         let records = tenure.chain.records();
         let records = records[..records.len() - usize::from(is_released)].to_vec();
-        let (order, source) = (self.attempt.order.clone(), self.local.replica().config.hint());
+        let (order, source) = (self.attempt.order.clone(), self.local.replica().hint());
         let request = PeerRequest::Offer { attempt: self.number, records, order, source };
         let (succession, card, sizes, is_whole) = match self.call(request).await? {
             PeerFrame::Accepted { succession, card, sizes, is_whole } => {

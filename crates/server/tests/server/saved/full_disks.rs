@@ -76,7 +76,7 @@ async fn until_room(site: &Site) {
     within(seconds(1), "no replica says that it is full", is_open).await;
 }
 
-fn purge(range: std::ops::Range<u64>) -> Content {
+pub fn purge(range: std::ops::Range<u64>) -> Content {
     Content::Purge { ranges: Vec::from([range]) }
 }
 

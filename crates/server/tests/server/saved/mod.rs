@@ -4,6 +4,7 @@ pub mod backups;
 pub mod backups_taken;
 pub mod damaged_backups;
 mod damaged_standbys;
+mod damaged_starts;
 pub mod divergence;
 pub mod dormant_circles;
 mod dormant_leaps;

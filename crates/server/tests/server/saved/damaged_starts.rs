@@ -6,7 +6,6 @@ use guildhall_server::{Config, Server};
 use crate::harness::*;
 
 #[test]
-#[should_panic(expected = "K2353: it has given up")]
 fn a_damaged_replica_is_refilled_while_another_is_added() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
