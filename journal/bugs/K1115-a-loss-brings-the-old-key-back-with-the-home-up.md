@@ -29,4 +29,9 @@ Another reader found that the argument holds only with no witness. A server that
 **Fixed.** It now leaves each certificate there, before the replacement is answered, or else within 10 s of the witness's return. Once its log has gone back, each start takes them back before it serves. A certificate proves itself, so the witness is trusted only to keep it.
 The witness learns which users have replaced a key there. The test is `a_restored_server_takes_its_replaced_keys_back_from_its_witness`.
 
-A rescue is not covered: the standby is another server, and gets the key from the user's home or its own copy.
+## After a rescue
+
+**Fixed.** A standby that had missed the replacement got it only from the user's home. Now a group leaves each one with the witness of its lease, before it answers, and a rescue fetches them once the old server has stopped.
+The witness files them under the two servers' keys, so only that standby can read them. Letting it ask for all of the server's replacements would have shown anyone with a group there who else is known.
+
+It costs a rescue one more call. If the witness falls silent between its word and that call, the rescue fails and can be repeated. The test is `a_rescue_brings_back_no_key_whose_replacement_only_the_lost_server_knew`.

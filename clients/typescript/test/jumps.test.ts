@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { Client, type Event, SecretKey, type Session, textOf } from "../src/index.js";
+import { Client, createChannel, type Event, listChannels, SecretKey, type Session, textOf } from "../src/index.js";
 import { pinned as transport } from "./resident.js";
 import { startServers } from "./servers.js";
 
@@ -79,4 +79,16 @@ test("readers, purges and rosters go on across power cuts", { timeout: 180_000 }
   const left = [];
   for await (const page of group.messages(group.id)) left.push(...page.flatMap((it) => textOf(it)?.text ?? []));
   assert.deepEqual(left, ["kept"]);
+
+  // The hole leaves one position of this range, which has a name in use.
+  const { position: start } = await group.sendText(group.id, "kept");
+  await createChannel(returned, "news", "Full");
+  await site.kill();
+  await site.start();
+  const { position: spam } = await group.sendText(group.id, "spam");
+  await returned.purge(group.id, [{ start: start + 1n, end: spam + 1n }]);
+  assert.deepEqual(
+    [...(await listChannels(group)).values()].map(({ name }) => name),
+    ["news"],
+  );
 });

@@ -159,7 +159,7 @@ impl Inquiry {
 #[derive(Default)]
 pub struct Start {
     pub is_recorded: watch::Sender<bool>,
-    /// The witness whose answer was last awaited in vain.
-    pub silent: Mutex<Option<Hint>>,
+    /// The witnesses whose last answer was awaited in vain.
+    pub silent: Mutex<std::collections::BTreeSet<PublicKey>>,
     pub first_request: OnceLock<Instant>,
 }

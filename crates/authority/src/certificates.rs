@@ -134,7 +134,14 @@ impl LocalTenure {
             drop(cut);
             let _turn = self.replica().memory.book_authored(caused.charge.1).await?;
             if let Outcome::Done = self.shard().propose(&command).await? {
-                return self.note_replacement(&self.recent().await?, user, certificate).await;
+                let (authority, cut) = (&self.authority, self.recent().await?);
+                let leave = async {
+                    if number > 0 {
+                        let left = authority.leave_for_rescue(self.id.group, user, certificate);
+                        _ = timeout(SPREAD_LIMIT, Box::pin(left)).await;
+                    }
+                };
+                return futures::join!(self.note_replacement(&cut, user, certificate), leave).0;
             }
         }
     }

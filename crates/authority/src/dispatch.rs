@@ -15,6 +15,7 @@ use guildhall_replica::{
 use guildhall_tail::NextHub;
 use guildhall_trunk::{Held, Passed};
 
+use crate::key_logs::shared_name;
 use crate::trunks::watch_quorum;
 use crate::{Authority, LocalTenure, handoff, leases};
 
@@ -246,6 +247,13 @@ impl Authority {
             PeerRequest::Moved(user, head) => self.take_move(user, *head).await?,
             PeerRequest::KeepKeys(keys) => self.keep_keys(caller, keys).await?,
             PeerRequest::KeptKeys(first) => self.kept_keys(caller, first).await?,
+            PeerRequest::HasKeys(digest) => self.has_keys(caller, digest).await?,
+            PeerRequest::KeepKeysFor { standby, keys } => {
+                self.keep_keys(shared_name(caller, standby), keys).await?
+            }
+            PeerRequest::KeptKeysOf { authority, first } => {
+                self.kept_keys(shared_name(authority, caller), first).await?
+            }
             PeerRequest::News { tenure, chain } => self.take_news(caller, tenure, chain).await?,
             PeerRequest::Dependents { tenure } => self.tenure(tenure).dependents(caller).await?,
             PeerRequest::Foretold { tenure, attempt, rows } => {

@@ -50,8 +50,9 @@ pub async fn hold_if_lost(replica: &Replica, mut ticks: Vec<Signed<Tick>>) -> Op
     timeout(WITNESS_WAIT, first.until_confirmed()).await.ok()?;
     mark_earlier_hold(replica).await.ok()?;
     let view = first.view();
-    let lost =
-        ticks.iter().filter_map(|it| Some((view.ticks.lost_since(&it.value)?, it.value.time)));
+    let lost = ticks
+        .iter()
+        .filter_map(|it| Some((view.ticks.lost_since(&it.value)?, it.value.latest_time())));
     let Some((since, shown)) = lost.reduce(|one, other| (one.0.min(other.0), one.1.max(other.1)))
     else {
         return Some(());

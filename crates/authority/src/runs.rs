@@ -84,10 +84,12 @@ pub async fn keep_ticking(authority: &Authority, run: &OnceLock<u64>) {
         sleep(RETRY_MAX).await;
     }
     loop {
+        // A silent witness must not make the others' ticks rarer.
+        let next = Instant::now() + SWEEP_PERIOD;
         // What a held server signs could be a mere copy's, unless others still call it.
         let first = replica.shards[0].view();
         let has_runs =
-            authority.has_run_witnesses() && (first.ticks.has_begun() || first.leases.has_words());
+            authority.has_run_witnesses() && (!first.ticks.is_held() || first.leases.has_words());
         drop(first);
         if has_runs || replica.shards.iter().any(has_witnessed) {
             let run = *run.get_or_init(|| replica.host.random.below(u64::MAX));
@@ -99,7 +101,7 @@ pub async fn keep_ticking(authority: &Authority, run: &OnceLock<u64>) {
                 let _ = replica.shards[0].propose(&Command::Ticked { run }).await;
             }
         }
-        sleep(SWEEP_PERIOD).await;
+        tokio::time::sleep_until(next).await;
     }
 }
 
@@ -109,6 +111,12 @@ impl Authority {
         let own = self.replica.config.key.public();
         let named = self.replica.policy().witness.clone().filter(|it| it.server != own);
         (self.replica.shards[0].view().witnesses.clone(), named)
+    }
+
+    pub(crate) fn all_run_witnesses(&self) -> Vec<Hint> {
+        let (mut all, named) = self.run_witnesses();
+        all.extend(named.map(|it| (it.server, it)));
+        all.values().cloned().collect()
     }
 
     /// Whether this server's runs are recorded, so that a start depends on no home.
@@ -124,26 +132,37 @@ impl Authority {
     /// Commits a tick of `run`, and has the witnesses store it. `None` if one has not, or the log failed.
     pub(crate) async fn record(&self, run: u64) -> Option<()> {
         let (first, (mut listed, named)) = (&self.replica.shards[0], self.run_witnesses());
-        let keys = BTreeSet::from_iter(listed.keys().copied());
-        let mut recording = Recording::new(&keys, named.as_ref().map(|it| it.server));
         let mut hints = listed.clone();
-        hints.extend(named.map(|it| (it.server, it)));
+        hints.extend(named.iter().map(|it| (it.server, it.clone())));
+        // A named one that has moved is listed anew, since it is called there once it is a former one.
+        let keys = listed.values().filter(|it| hints[&it.server] == **it).map(|it| it.server);
+        let mut recording = Recording::new(&BTreeSet::from_iter(keys), named.map(|it| it.server));
         while let Some(step) = recording.poll() {
-            match step {
-                Step::Ask(witness) => self.exchange(&hints[witness], None).await?,
+            let answer = match step {
+                Step::Ask(witness) => self.exchange(&hints[witness], None).await,
                 Step::Record(witness) => {
-                    self.exchange(&hints[witness], Some(signed_tick(&self.replica, run)?)).await?;
+                    self.exchange(&hints[witness], Some(signed_tick(&self.replica, run)?)).await
                 }
-                Step::Begin => drop(first.propose(&Command::Ticked { run }).await.ok()?),
+                Step::Begin => {
+                    first.propose(&Command::Ticked { run }).await.ok()?;
+                    Some(())
+                }
                 Step::List(keys) => {
                     let new = Witnesses::from_iter(keys.iter().map(|it| (*it, hints[it].clone())));
-                    self.list_witnesses(std::mem::replace(&mut listed, new.clone()), new).await?;
+                    Some(
+                        self.list_witnesses(std::mem::replace(&mut listed, new.clone()), new)
+                            .await?,
+                    )
                 }
-            }
-            // Until it serves a group again, a held server may be a mere copy.
-            recording.handle(if first.view().ticks.is_held() { Event::Held } else { Event::Done });
+            };
+            recording.handle(match answer {
+                None => Event::Silent,
+                // Until it serves a group again, a held server may be a mere copy.
+                Some(()) if first.view().ticks.is_held() => Event::Held,
+                Some(()) => Event::Done,
+            });
         }
-        Some(())
+        recording.has_all_answers().then_some(())
     }
 
     /// Has the witness store a tick from after a release, a word or a loss, so that disks from before that show.
@@ -162,11 +181,15 @@ impl Authority {
 
     /// Has `witness` store `tick`, and holds all groups if it has one that the log has lost.
     async fn exchange(&self, witness: &Hint, tick: Option<Signed<Tick>>) -> Option<()> {
-        let time = tick.as_ref().map(|it| it.value.time);
+        let rank = tick.as_ref().map(|it| it.value.rank());
         let kept = self.recorded_ticks(witness, tick).await;
         // It keeps only the latest runs, and fellows that start together draw one each.
-        let kept = kept.filter(|kept| kept.iter().map(|it| it.value.time).max() >= time);
-        *self.start.silent.lock() = kept.is_none().then(|| witness.clone());
+        let has_it = |kept: &Vec<Signed<Tick>>| kept.iter().map(|it| it.value.rank()).max() >= rank;
+        let kept = kept.filter(has_it);
+        match kept {
+            Some(_) => self.start.silent.lock().remove(&witness.server),
+            None => self.start.silent.lock().insert(witness.server),
+        };
         hold_if_lost(&self.replica, kept?).await
     }
 
@@ -228,24 +251,40 @@ impl Authority {
 
     /// The witness without whose answer this replica serves no group.
     pub fn awaited_witness(&self) -> Option<Hint> {
-        self.start.silent.lock().clone().filter(|_| !self.has_started())
+        self.silent_witnesses().into_iter().next().filter(|_| !self.has_started())
+    }
+
+    /// Those that the next start of all replicas would wait for, although the operator names another.
+    pub fn silent_former_witnesses(&self) -> Vec<PublicKey> {
+        let named = self.named_witness().map(|it| it.server);
+        let silent = self.silent_witnesses().into_iter().map(|it| it.server);
+        silent.filter(|it| Some(*it) != named).collect()
+    }
+
+    fn silent_witnesses(&self) -> Vec<Hint> {
+        let (mut all, silent) = (self.all_run_witnesses(), self.start.silent.lock());
+        all.retain(|it| silent.contains(&it.server));
+        all
     }
 
     /// Takes the operator's word that no disk has gone back, as far as a silent witness could show.
     /// A former one is never waited for again.
     pub(crate) async fn give_up_witnesses(&self) -> Result<(), Problem> {
         let (listed, named) = self.run_witnesses();
-        let mut new = listed.clone();
-        for hint in
-            listed.values().filter(|it| named.as_ref().is_none_or(|n| n.server != it.server))
-        {
-            if self.exchange(hint, None).await.is_none() {
-                new.remove(&hint.server);
+        let (mut new, all) = (listed.clone(), self.all_run_witnesses());
+        // Whichever answers is heeded.
+        let hear = async |hint: &Hint| {
+            let is_named = named.as_ref() == Some(hint);
+            let limit = if is_named { WITNESS_WAIT } else { WAIT_LIMIT };
+            let has_answered =
+                matches!(timeout(limit, self.exchange(hint, None)).await, Ok(Some(())));
+            if has_answered {
+                self.compare_keys(hint).await;
             }
-        }
-        if let Some(named) = &named {
-            // If it answers, it is heeded.
-            let _ = timeout(WITNESS_WAIT, self.exchange(named, None)).await;
+            (!has_answered && !is_named).then_some(hint.server)
+        };
+        for silent in join_all(all.iter().map(hear)).await.into_iter().flatten() {
+            new.remove(&silent);
         }
         if new != listed {
             self.list_witnesses(listed, new).await.ok_or(Problem::Unavailable)?;

@@ -39,7 +39,7 @@ impl Authority {
         }
         let witnesses = self.some_witnesses();
         let Some(newest) = self.newest_tick(&witnesses).await else { return false };
-        let age_s = first.log.latest_time().saturating_sub(newest);
+        let age_s = first.log.latest_time().saturating_sub(newest.1);
         let Some(wait_s) = NEXT_TICK_S.checked_sub(age_s) else { return false };
         sleep(Duration::from_secs(wait_s.into())).await;
         // A fellow may have reopened the groups meanwhile, and be ticking.
@@ -61,8 +61,8 @@ impl Authority {
         hints
     }
 
-    /// The time of the latest tick with this server's signature that any of `witnesses` shows.
-    async fn newest_tick(&self, witnesses: &BTreeSet<Hint>) -> Option<Time> {
+    /// The [rank](guildhall_protocol::Tick::rank) of the latest tick with this server's signature that any of `witnesses` shows.
+    async fn newest_tick(&self, witnesses: &BTreeSet<Hint>) -> Option<(Time, Time)> {
         let own = self.replica.config.key.public();
         let request = Request::Vouch { servers: vec![own], root: Hash::ZERO, tick: None };
         let ask = async |hint| {
@@ -70,8 +70,8 @@ impl Authority {
             let answer = timeout(WITNESS_WAIT, self.call_home(&link, Lane::Live, &request)).await;
             link.close();
             let Frame::Vouch { ticks, .. } = answer.ok()?? else { return None };
-            let newest = ticks.into_iter().max_by_key(|it| it.value.time)?;
-            newest.claim(own).holds().then_some(newest.value.time)
+            let newest = ticks.into_iter().max_by_key(|it| it.value.rank())?;
+            newest.claim(own).holds().then_some(newest.value.rank())
         };
         join_all(witnesses.iter().map(ask)).await.into_iter().max().flatten()
     }

@@ -55,13 +55,15 @@ impl View {
                 Some(Outcome::Done)
             }
             Command::Ticked { run } => {
-                let needs_hold = self.rules().has(Rule::OnlyHoldsSettleTicks);
-                Arc::make_mut(&mut self.ticks).tick(run, time, needs_hold);
+                let rules = [Rule::OnlyHoldsSettleTicks, Rule::BeginningsRise];
+                let rules = rules.map(|rule| self.rules().has(rule));
+                Arc::make_mut(&mut self.ticks).tick(run, time, rules.into());
                 Some(Outcome::Done)
             }
             Command::Witnessed(ticks) => {
+                let goes_by_rank = self.rules().has(Rule::BeginningsRise);
                 let witnessed = &mut Arc::make_mut(&mut self.ticks).witnessed;
-                ticks.into_iter().for_each(|tick| witnessed.keep(tick));
+                ticks.into_iter().for_each(|tick| witnessed.keep_by(tick, goes_by_rank));
                 Some(Outcome::Done)
             }
             Command::ListWitnesses { old, new } => {

@@ -126,6 +126,10 @@ pub(crate) enum Rule {
     HeirsWait,
     /// A vault lists no groups for its home to tell, and a relisting says which gap is left.
     KeyLogs,
+    /// Ticks after a hold begin later than all that is known, whatever the time. A witness ranks runs by that.
+    BeginningsRise,
+    /// A loss lists no name in use for being all that a hole has left of a range.
+    HolesTakeNoNames,
 }
 
 impl Rule {
@@ -150,6 +154,7 @@ impl Rule {
             Disputes => 5,
             HeirsWait | LeavesOutdateJoins | OwnersKeepFirstNames => 6,
             KeyLogs => 6,
+            BeginningsRise | HolesTakeNoNames => 7,
             LinksStopTogether | UsesEndWithStays => 6,
         }
     }

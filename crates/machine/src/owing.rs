@@ -56,19 +56,24 @@ impl Stream {
         let edges = BTreeSet::from_iter(names.iter().flat_map(|&slot| [slot, slot + 1]));
         let all = found.iter().cloned().chain(self.owed.beyond(0));
         let whole = merged(all.collect(), &BTreeSet::new());
+        let numbering = self.numbering(chain)?;
+        let placed = |it: Positions| {
+            numbering.position(Index(it.start))..numbering.position(Index(it.end - 1)) + 1
+        };
+        let cut_at_holes = |range| numbering.survivors(placed(range));
         let mut ranges = merged(whole.clone(), &edges);
-        // One slot that is left over beside a name would lose a text that nobody has purged.
+        if rules.has(Rule::HolesTakeNoNames) {
+            let parts = ranges.into_iter().flat_map(cut_at_holes);
+            ranges = parts.map(|it| self.jumps().indexes_of(&it)).collect();
+        }
+        // One slot that is left over beside a name or a hole would lose a text that nobody has purged.
         ranges.retain(|it| {
             let takes_text = it.start + 1 == it.end && has_name(it.start);
             !takes_text
                 || names.contains(&it.start)
                 || whole.contains(it) && state.uses_text_at(it.start)
         });
-        let numbering = self.numbering(chain)?;
-        let placed = |it: Positions| {
-            numbering.position(Index(it.start))..numbering.position(Index(it.end - 1)) + 1
-        };
-        Some(ranges.into_iter().flat_map(|range| numbering.survivors(placed(range))).collect())
+        Some(ranges.into_iter().flat_map(cut_at_holes).collect())
     }
 }
 

@@ -3,6 +3,8 @@
 //! A tick is signed only once it is committed. So one that bears this server's signature and is not
 //! in its log shows that the log has lost its end, whatever any clock says.
 
+use std::cmp::Reverse;
+
 use guildhall_protocol::limits::WITNESSED_RUNS_MAX;
 use guildhall_protocol::{Hint, PublicKey, Signed, Tick, Time};
 use imbl::OrdMap;
@@ -36,9 +38,13 @@ pub struct Ticks {
 }
 
 impl Ticks {
-    pub(super) fn tick(&mut self, id: u64, time: Time, needs_hold: bool) {
+    pub(super) fn tick(&mut self, id: u64, time: Time, (needs_hold, rises): (bool, bool)) {
         // Whatever was signed before the first tick after a hold belongs to no group that is now served.
-        if self.runs.is_empty() && (self.was_held() || !needs_hold) {
+        if self.is_held() && rises {
+            // The time may have gone back with the disks, and must not hide the ticks that follow.
+            self.began = time.max(self.settled.max(self.began).saturating_add(1));
+            self.settled = time.saturating_sub(1).max(1);
+        } else if self.is_held() || self.runs.is_empty() && !needs_hold {
             self.settled = self.settled.max(time.saturating_sub(1));
             self.began = time;
         }
@@ -54,6 +60,11 @@ impl Ticks {
     pub(super) fn settle(&mut self, shown: Time) {
         self.settled = self.settled.max(shown);
         self.runs.clear();
+    }
+
+    /// A restore knows that it has gone back, so it needs none of its own runs.
+    pub(super) fn for_backup(&self) -> Self {
+        Self { began: self.began, witnessed: self.witnessed.clone(), ..Self::default() }
     }
 
     /// Of a log with no runs. Otherwise it has never ticked, or has gone back to before it did.
@@ -88,7 +99,7 @@ impl Ticks {
         // Machines that a restore has replaced go on ticking until they hear of it.
         let is_of_replaced = tick.began < self.began;
         last.is_some_and(|last| last.count >= tick.count)
-            || tick.time <= self.settled
+            || tick.latest_time() <= self.settled
             || is_of_replaced
     }
 
@@ -128,6 +139,10 @@ impl Witnessed {
     }
 
     pub fn keep(&mut self, signed: Signed<Tick>) {
+        self.keep_by(signed, true);
+    }
+
+    pub(super) fn keep_by(&mut self, signed: Signed<Tick>, goes_by_rank: bool) {
         let Tick { server, run, count, .. } = signed.value;
         let mut kept = self.of(&server).to_vec();
         let is_old = kept.iter().any(|it| it.value.run == run && it.value.count >= count);
@@ -135,8 +150,13 @@ impl Witnessed {
             return;
         }
         kept.retain(|it| it.value.run != run);
-        kept.push(signed);
-        kept.sort_by_key(|it| std::cmp::Reverse(it.value.time));
+        if goes_by_rank {
+            kept.insert(0, signed);
+            kept.sort_by_key(|it| Reverse(it.value.rank()));
+        } else {
+            kept.push(signed);
+            kept.sort_by_key(|it| Reverse(it.value.time));
+        }
         kept.truncate(WITNESSED_RUNS_MAX);
         self.0.insert(server, kept);
     }
@@ -150,7 +170,7 @@ mod tests {
 
     fn after(ticks: &[(u64, Time)]) -> Ticks {
         let mut all = Ticks::default();
-        ticks.iter().for_each(|&(run, time)| all.tick(run, time, true));
+        ticks.iter().for_each(|&(run, time)| all.tick(run, time, (true, true)));
         all
     }
 
@@ -176,7 +196,7 @@ mod tests {
         let mut held = after(&[(1, 100)]);
         held.settle(120);
         assert_eq!(held.lost_since(&last(&[(2, 150)])), None);
-        held.tick(3, 200, true);
+        held.tick(3, 200, (true, true));
         assert_eq!(held.lost_since(&last(&[(2, 150)])), None);
         for began in [200, 210] {
             assert_eq!(held.lost_since(&Tick { began, ..last(&[(4, 210)]) }), Some(200));

@@ -34,8 +34,7 @@ fn changed<K: Ord + Clone, V: Clone + PartialEq>(
 impl Update {
     /// From `old` to `new`. `describe` makes the manifest of a view, or of a part of one.
     pub fn new(old: Option<&View>, new: &View, describe: impl FnOnce(&View) -> Manifest) -> Self {
-        // Ticks change all the time, and a restore knows that it has gone back.
-        let (ticks, waypoints) = Default::default();
+        let (ticks, waypoints) = (new.ticks.for_backup().into(), Default::default());
         let new = &View { ticks, waypoints, leases: new.leases.for_backup(), ..new.clone() };
         match old.and_then(|old| Self::changes(old, new)) {
             Some((part, erased)) => Self { manifest: describe(&part), erased: Some(erased) },

@@ -15,8 +15,21 @@ pub struct Tick {
     pub run: u64,
     pub count: u64,
     pub time: Time,
-    /// The time of the first tick since the server's groups were last held.
+    /// The time of the first tick since the server's groups were last held, or a later one if the server
+    /// knew of ticks from then.
     pub began: Time,
+}
+
+impl Tick {
+    /// Orders one server's ticks. Their times alone would not, since those go back with its disks.
+    pub fn rank(&self) -> (Time, Time) {
+        (self.began, self.time)
+    }
+
+    /// What the ticks that follow its loss must begin after.
+    pub fn latest_time(&self) -> Time {
+        self.time.max(self.began)
+    }
 }
 
 tagged!(Tick => Tick);

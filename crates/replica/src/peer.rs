@@ -149,6 +149,12 @@ pub enum PeerRequest {
         first: StreamId,
         release: guildhall_machine::Release,
     },
+    /// By a server, to its witness: is this the digest of the replacements that I have left with you?
+    HasKeys(Hash),
+    /// By an authority, to the witness of a lease: keep these replacements for my standby.
+    KeepKeysFor { standby: PublicKey, keys: Vec<(PublicKey, guildhall_protocol::Certificate)> },
+    /// By that standby: which has this authority left for me, from this user on?
+    KeptKeysOf { authority: PublicKey, first: PublicKey },
 }
 
 #[doc(hidden)]

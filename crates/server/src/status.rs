@@ -63,6 +63,9 @@ pub struct Status {
     /// The witness that has not recorded this start. Until it has, no group is served and no lease renewed.
     #[serde(default)]
     pub awaited_witness: Option<guildhall_protocol::PublicKey>,
+    /// Witnesses that it no longer names, and that do not answer. The next start of all replicas waits for them.
+    #[serde(default)]
+    pub former_witnesses: Vec<guildhall_protocol::PublicKey>,
     /// It began on empty disks, but a witness knows of an earlier life. It takes no group.
     #[serde(default)]
     pub is_emptied: bool,
@@ -326,6 +329,7 @@ impl Server {
                 self.authority.groups_without_lease(),
             ]
             .concat(),
+            former_witnesses: self.authority.silent_former_witnesses(),
             awaited_witness: self.authority.awaited_witness().map(|it| it.server),
             is_emptied: self.is_emptied(),
             kept_orders: (groups().map(|(group, _)| group.id().group))

@@ -5,6 +5,8 @@
 //!
 //! The log lists the witnesses to ask, since the configuration goes back with the disks. A former
 //! witness leaves that list only once it has a run from after its successor was added.
+//!
+//! A silent witness keeps no other from recording, and stays in the list.
 
 use std::collections::BTreeSet;
 
@@ -22,13 +24,15 @@ pub enum Step<W> {
     Record(W),
 }
 
-/// How a [`Step`] has ended. One that fails is only tried again.
+/// How a [`Step`] has ended. If the log fails, the caller begins anew.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Event {
     /// It is done.
     Done,
     /// The server's groups are held: a witness has a run that the log lacks, or it was restored.
     Held,
+    /// The witness has not answered.
+    Silent,
 }
 
 /// One attempt to record a run. It is kept in memory only, so a crash begins it anew.
@@ -36,32 +40,67 @@ pub enum Event {
 pub struct Recording<W> {
     /// The last comes first.
     steps: Vec<Step<W>>,
+    named: Option<W>,
+    /// What the log has, as of the steps that are done.
+    listed: BTreeSet<W>,
+    silent: BTreeSet<W>,
 }
 
 impl<W: Clone + Ord> Recording<W> {
     /// For a server whose log has `listed` these witnesses, and whose operator has `named` that one.
     pub fn new(listed: &BTreeSet<W>, named: Option<W>) -> Self {
-        let named = BTreeSet::from_iter(named);
-        let all = listed | &named;
+        let only = BTreeSet::from_iter(named.clone());
+        let all = listed | &only;
         let mut steps = Vec::from_iter(all.iter().cloned().map(Step::Ask));
-        steps.extend((all != *listed).then(|| Step::List(all.clone())));
-        steps.extend((!all.is_empty()).then_some(Step::Begin));
+        steps.push(Step::List(all.clone()));
+        steps.push(Step::Begin);
         steps.extend(all.iter().cloned().map(Step::Record));
-        steps.extend((all != named).then_some(Step::List(named)));
+        steps.push(Step::List(only));
         steps.reverse();
-        Self { steps }
+        let mut recording = Self { steps, named, listed: listed.clone(), silent: BTreeSet::new() };
+        recording.skip();
+        recording
     }
 
-    /// `None` once the server need wait no longer.
+    /// `None` once there is no more to do.
     pub fn poll(&self) -> Option<&Step<W>> {
         self.steps.last()
     }
 
+    /// Whether each witness that was called has answered. If not, one of them may know of a rollback.
+    pub fn has_all_answers(&self) -> bool {
+        self.silent.is_empty()
+    }
+
     /// Takes the end of the step that [`Self::poll`] gives.
     pub fn handle(&mut self, event: Event) {
-        match event {
-            Event::Done => drop(self.steps.pop()),
-            Event::Held => self.steps.clear(),
+        match (self.steps.pop(), event) {
+            (_, Event::Held) => self.steps.clear(),
+            (Some(Step::Ask(witness) | Step::Record(witness)), Event::Silent) => {
+                self.silent.insert(witness);
+            }
+            (Some(Step::List(listed)), _) => self.listed = listed,
+            _ => {}
+        }
+        self.skip();
+    }
+
+    /// Passes the steps that would change nothing, or that need a silent witness.
+    fn skip(&mut self) {
+        while let Some(step) = self.steps.last_mut() {
+            let is_due = match step {
+                Step::Ask(_) => true,
+                Step::Record(witness) => !self.silent.contains(witness),
+                Step::Begin => !self.listed.is_subset(&self.silent),
+                Step::List(list) => {
+                    list.extend(self.silent.iter().cloned());
+                    self.named.iter().all(|it| !self.silent.contains(it)) && *list != self.listed
+                }
+            };
+            if is_due {
+                return;
+            }
+            self.steps.pop();
         }
     }
 }

@@ -57,7 +57,12 @@ async function mayBeInUse({ reader }: ReadingParts, stream: Hash, position: Posi
   } = await reader.read(stream, { kind: "From", start: position, count: 1 }, never());
   if (commit?.position !== position) return position < member.floor;
   if (!commit.entry?.annex.covers.some(Boolean)) return false;
-  const { author } = commit.entry;
+  const { author, content } = commit.entry;
+  if (content.kind === "Channel") {
+    for await (const { rows } of reader.list(stream, "Channels", never()))
+      if (rows.some(([, { naming }]) => naming?.position === commit.index)) return true;
+    return false;
+  }
   const row = (await reader.members(stream, [author], never())).get(author);
   return row?.naming?.position === position || state.settings.namings.some((it) => it?.position === commit.index);
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use guildhall_machine::TenureId;
-use guildhall_protocol::{Hint, KeyHead, PublicKey};
+use guildhall_protocol::{Certificate, GroupId, Hint, KeyHead, PublicKey};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -38,8 +38,10 @@ pub struct KeyLogs {
     pub due: Mutex<BTreeSet<(TenureId, PublicKey)>>,
     /// The heads of those members. A copy may begin to serve when their home is gone.
     pub kept: Mutex<BTreeMap<PublicKey, KeyHead>>,
-    /// By witness and user, the number of the key that this process has left there.
-    pub witnessed: Mutex<BTreeMap<(PublicKey, PublicKey), u32>>,
+    /// By witness and user, the number of the key that this process has last seen there.
+    pub witnessed: Mutex<BTreeMap<PublicKey, BTreeMap<PublicKey, u32>>>,
+    /// The replacements that a group has committed, and that a witness of its lease may lack.
+    pub unleft: Mutex<BTreeMap<GroupId, BTreeMap<PublicKey, Certificate>>>,
     /// From when on it answers for vaults, once its log has served.
     pub has_heard_moves_at: watch::Sender<Option<Instant>>,
 }

@@ -18,7 +18,7 @@ use crate::key_lists::{Followed, KeyLogs};
 
 const MEMBERS_AT_ONCE: usize = 32;
 /// In the command that begins a loss. Each of the rest is committed before its user's first request.
-const LOST_KEYS_MAX: usize = 1024;
+pub const LOST_KEYS_MAX: usize = 1024;
 
 type Groups = imbl::OrdMap<TenureId, Arc<Group>>;
 type Roster = MerkleMap<Member>;

@@ -1,81 +1,132 @@
-//! A server leaves the replacements that it knows of with its named witness. If its disks go back, it takes
-//! them from there before it serves, so a restore brings no replaced key back.
+//! A server and its witness keep the same replacements. Each takes what it lacks from the other, and the
+//! server does so before it serves. So no replaced key comes back, whichever of them has gone back.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::future::join_all;
 use guildhall_flow::{SWEEP_PERIOD, WAIT_LIMIT};
-use guildhall_host::Lane;
+use guildhall_host::{Lane, Route};
 use guildhall_machine::{Command, KeyRow, KeyStep};
-use guildhall_protocol::{Certificate, GroupId, KeyHead, Problem, PublicKey};
-use guildhall_replica::peer::{PeerFrame, PeerRequest};
+use guildhall_protocol::{
+    Certificate, Frame, GroupId, Hash, Hint, KeyHead, Problem, PublicKey, Tag, hash,
+};
+use guildhall_replica::peer::{Heard, PeerFrame, PeerRequest};
 use guildhall_replica::{Answer, Load, bad_request};
 use tokio::time::sleep;
 
 use crate::Authority;
 use crate::peers::Peer;
 
-const PAGE_KEYS_MAX: usize = 256;
+pub(super) const PAGE_KEYS_MAX: usize = 256;
+/// From one witness, which could otherwise send pages without end.
+const FETCHED_KEYS_MAX: usize = 1 << 20;
 
-/// Leaves what a request could not.
+/// Each user's latest.
+pub(super) type Certificates = BTreeMap<PublicKey, Certificate>;
+
+fn digest<'a>(keys: impl Iterator<Item = (PublicKey, &'a Certificate)>) -> Hash {
+    hash(Tag::Server, &("left keys", Vec::from_iter(keys.map(|(user, it)| (user, it.number)))))
+}
+
+async fn hear(witness: &Peer, request: &PeerRequest) -> Option<Heard> {
+    witness.hear((Route::Server, Lane::Live), request.to_bytes(), WAIT_LIMIT).await
+}
+
+/// All pages of the request that `from` makes. Their signatures are unchecked.
+pub(super) async fn fetch_keys(
+    witness: &Peer,
+    from: impl Fn(PublicKey) -> PeerRequest,
+) -> Option<Certificates> {
+    let (mut all, mut first) = (Certificates::new(), PublicKey::ZERO);
+    loop {
+        let page = match hear(witness, &from(first)).await? {
+            Heard::Peer(PeerFrame::Certificates(page)) => page,
+            // Then nothing was left there either.
+            Heard::Client(Frame::Problem(Problem::Unsupported)) => Vec::new(),
+            _ => return None,
+        };
+        let next = page.get(PAGE_KEYS_MAX - 1).map(|it| it.0).filter(|it| *it > first);
+        all.extend(page.into_iter().take(PAGE_KEYS_MAX));
+        match next.filter(|_| all.len() < FETCHED_KEYS_MAX) {
+            Some(next) => first = next,
+            None => return Some(all),
+        }
+    }
+}
+
+/// Leaves what a request could not, and finds out what either side has lost.
 pub async fn keep_leaving(authority: Arc<Authority>) {
     loop {
         sleep(SWEEP_PERIOD).await;
+        authority.leave_all_for_rescues().await;
         if *authority.replica.shards[0].log.leads().borrow() {
-            authority.leave_keys().await;
+            let step = async |witness| {
+                authority.leave_keys_at(witness).await;
+                authority.compare_keys(witness).await?;
+                authority.leave_keys_at(witness).await
+            };
+            join_all(authority.all_run_witnesses().iter().map(step)).await;
         }
     }
 }
 
 impl Authority {
-    fn key_witness(&self) -> Option<Peer> {
-        let own = self.replica.config.key.public();
-        let named = self.replica.policy().witness.clone().filter(|it| it.server != own)?;
-        Some(Peer::new(&self.replica, &named))
+    /// Those that it knows of, as a home or from its groups.
+    async fn replacements(&self) -> Option<Certificates> {
+        self.publish_keys().await.ok()?;
+        let (view, published) = (self.replica.shards[0].view(), self.key_logs.published.lock());
+        let vaults = published.numbers.keys().filter_map(|user| view.vaults.rows().get(user));
+        let at_home = vaults.map(|it| (it.user, it.certificate.clone()));
+        let mut all = Vec::from_iter(at_home.chain(view.noted_certificates()));
+        all.sort_by_key(|(user, it)| (*user, it.number));
+        Some(all.into_iter().filter(|(_, it)| it.number > 0).collect())
     }
 
-    /// Has the witness keep each replacement that this process has not left with it yet.
+    /// Has the named witness keep each replacement that this process has not seen there.
     pub(crate) async fn leave_keys(&self) -> Option<()> {
-        let witness = self.key_witness()?;
-        self.publish_keys().await.ok()?;
-        let news = {
-            let (view, logs) = (self.replica.shards[0].view(), &self.key_logs);
-            let (published, left) = (logs.published.lock(), logs.witnessed.lock());
-            let vaults = published.numbers.keys().filter_map(|user| view.vaults.rows().get(user));
-            let at_home = vaults.map(|it| (it.user, it.certificate.clone()));
-            let is_news = |(user, it): &(PublicKey, Certificate)| {
-                it.number > left.get(&(witness.server(), *user)).copied().unwrap_or(0)
-            };
-            Vec::from_iter(at_home.chain(view.noted_certificates()).filter(is_news))
-        };
+        self.leave_keys_at(&self.named_witness()?).await
+    }
+
+    async fn leave_keys_at(&self, witness: &Hint) -> Option<()> {
+        let mut news = Vec::from_iter(self.replacements().await?);
+        if let Some(left) = self.key_logs.witnessed.lock().get(&witness.server) {
+            news.retain(|(user, it)| left.get(user).is_none_or(|left| *left < it.number));
+        }
+        let peer = Peer::new(&self.replica, witness);
         for page in news.chunks(PAGE_KEYS_MAX) {
             let request = PeerRequest::KeepKeys(page.to_vec());
-            matches!(witness.ask(&request, Lane::Live, WAIT_LIMIT).await?, PeerFrame::Yes)
+            matches!(peer.ask(&request, Lane::Live, WAIT_LIMIT).await?, PeerFrame::Yes)
                 .then_some(())?;
             let mut left = self.key_logs.witnessed.lock();
-            for (user, certificate) in page {
-                let number = left.entry((witness.server(), *user)).or_default();
-                *number = certificate.number.max(*number);
-            }
+            let numbers = page.iter().map(|(user, it)| (*user, it.number));
+            left.entry(witness.server).or_default().extend(numbers);
         }
         Some(())
     }
 
-    /// Takes back what the witness has, if the log has ever gone back. `None` if that has to be repeated.
+    /// Takes what its witnesses have and it lacks. `None` if that has to be repeated.
     pub(crate) async fn regain_keys(&self) -> Option<()> {
-        let was_restored = self.replica.shards[0].view().was_restored();
-        let Some(witness) = self.key_witness().filter(|_| was_restored) else { return Some(()) };
-        let mut first = PublicKey::ZERO;
-        loop {
-            let answer = witness.ask(&PeerRequest::KeptKeys(first), Lane::Live, WAIT_LIMIT).await?;
-            let PeerFrame::Certificates(page) = answer else { return None };
-            let next = page.get(PAGE_KEYS_MAX - 1).map(|it| it.0).filter(|it| *it > first);
-            for (user, certificate) in page.into_iter().take(PAGE_KEYS_MAX) {
-                self.regain_key(user, certificate).await.ok()?;
+        let witnesses = self.all_run_witnesses();
+        join_all(witnesses.iter().map(|it| self.compare_keys(it))).await.into_iter().collect()
+    }
+
+    /// The same for one of them. It also notes what that lacks.
+    pub(crate) async fn compare_keys(&self, witness: &Hint) -> Option<()> {
+        let (own, peer) = (self.replacements().await?, Peer::new(&self.replica, witness));
+        let request = PeerRequest::HasKeys(digest(own.iter().map(|(user, it)| (*user, it))));
+        let kept = match hear(&peer, &request).await? {
+            Heard::Peer(PeerFrame::Yes) => own.clone(),
+            _ => fetch_keys(&peer, PeerRequest::KeptKeys).await?,
+        };
+        for (user, certificate) in &kept {
+            if own.get(user).is_none_or(|own| own.number < certificate.number) {
+                self.regain_key(*user, certificate.clone()).await.ok()?;
             }
-            let Some(next) = next else { return Some(()) };
-            first = next;
         }
+        let numbers = kept.into_iter().map(|(user, it)| (user, it.number));
+        self.key_logs.witnessed.lock().insert(witness.server, numbers.collect());
+        Some(())
     }
 
     async fn regain_key(&self, user: PublicKey, certificate: Certificate) -> Answer<()> {
@@ -124,6 +175,15 @@ impl Authority {
             self.commit_keys(Command::KeyRows(news.into_iter().map(add).collect())).await?;
         }
         Ok(PeerFrame::Yes)
+    }
+
+    /// See [`PeerRequest::HasKeys`].
+    pub(crate) async fn has_keys(&self, caller: PublicKey, theirs: Hash) -> Answer<PeerFrame> {
+        let _ticket = self.replica.admission.admit(vec![Load::Errands])?;
+        let view = self.replica.shards[0].confirmed_view().await?;
+        let own = move || digest(view.witnessed_keys(caller, PublicKey::ZERO));
+        let is_same = self.replica.host.threads.read(own).await == theirs;
+        Ok(if is_same { PeerFrame::Yes } else { PeerFrame::No })
     }
 
     /// A page of what `caller` has left here.

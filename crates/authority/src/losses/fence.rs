@@ -35,6 +35,8 @@ pub struct Progress {
     pub attempt: Option<(LeaseId, Attempt)>,
     /// From when the old server is sure to sign nothing.
     fenced: Option<Instant>,
+    /// Whether that is by its own word.
+    pub has_yielded: bool,
     /// A witness whose word it takes, if the old server needs a lease.
     pub witness: Option<PublicKey>,
     /// Whether that one knows of a later handoff.
@@ -141,7 +143,10 @@ impl<'a> Fences<'a> {
             let heard = table.heard(&replica.host, (row.id, authority_of(view, group)));
             progress.is_behind = row.standby.is_behind(&heard);
             let fenced = match row.standby.fence(heard) {
-                Some(Fence::Authority) => now,
+                Some(Fence::Authority) => {
+                    progress.has_yielded = true;
+                    now
+                }
                 Some(Fence::Witnesses) => progress.fenced.unwrap_or(now + LEASE_END),
                 None => continue,
             };

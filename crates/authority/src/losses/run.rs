@@ -18,6 +18,7 @@ use super::fence::{Fences, Progress, agrees};
 use super::grounds::{Basis, Grounds};
 use super::signing::Rescue;
 use super::{GROUPS_AT_ONCE, Risk};
+use crate::key_logs::Left;
 use crate::{Authority, Reopening};
 
 /// One operator's or owner's command.
@@ -69,14 +70,18 @@ impl<'a> Run<'a> {
         let groups = Vec::from_iter(losses.keys().copied());
         let mut fences = Fences::new(self.authority, &groups);
         // A group may have been handed on, or have another owner, without this server's hearing of it.
-        let news = stream::iter(groups).map(|group| self.compare(group));
+        let news = stream::iter(groups.clone()).map(|group| self.compare(group));
         let news = news.buffer_unordered(GROUPS_AT_ONCE).take_until(sleep(LEASE_END));
         join(fences.wait(self.risk), news.count()).await;
+        let left = &self.authority.fetch_left(&groups).await;
         let (fences, keys_by) = (&fences, Instant::now() + WAIT_LIMIT);
         let finish = |(group, mut loss): (GroupId, Loss)| async move {
             let progress = fences.of(group);
             loss.handle(Step::Fence, progress.is_fenced());
-            Some((group, self.drive(group, loss, Some((progress, keys_by))).await.break_value()??))
+            Some((
+                group,
+                self.drive(group, loss, Some((progress, keys_by, left))).await.break_value()??,
+            ))
         };
         let finished = stream::iter(losses).map(finish).buffer_unordered(4 * GROUPS_AT_ONCE);
         let mut outcomes = finished.filter_map(std::future::ready).collect::<Vec<_>>().await;
@@ -93,7 +98,7 @@ impl<'a> Run<'a> {
         &self,
         group: GroupId,
         mut loss: Loss,
-        fence: Option<(Progress, Instant)>,
+        fence: Option<(Progress, Instant, &Left)>,
     ) -> ControlFlow<Option<Reopening>, Loss> {
         let (authority, replica) = (self.authority, &self.authority.replica);
         if !replica.config.can_govern() {
@@ -146,12 +151,21 @@ impl<'a> Run<'a> {
                     break Some(Reopening::HandedOn);
                 }
                 Step::Declare => {
-                    let rescue = fence.map(|(progress, keys_by)| Rescue {
+                    let Some((progress, keys_by, left)) = fence else {
+                        break Some(authority.declare_loss(&copy, known, None).await);
+                    };
+                    let (left_keys, has_all) = authority.news_in(left, &copy).await;
+                    // Only the witness may know of a replaced key.
+                    if !has_all && !progress.has_yielded && self.risk == Risk::None {
+                        break Some(Reopening::Unfenced { witness: progress.witness });
+                    }
+                    let rescue = Rescue {
                         attempt: progress.attempt.map(|it| it.1),
                         is_time_agreed: self.is_time_agreed || progress.is_time_agreed,
                         keys_by,
-                    });
-                    break Some(authority.declare_loss(&copy, known, rescue).await);
+                        left_keys,
+                    };
+                    break Some(authority.declare_loss(&copy, known, Some(rescue)).await);
                 }
                 Step::Refuse(refusal) => {
                     break Some(explain(refusal, &known, fence.map(|it| it.0)));

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use guildhall_machine::{Command, Group, Known, Outcome, StoredLoss, TenureId};
+use guildhall_machine::{Command, Group, Known, LostKey, Outcome, StoredLoss, TenureId};
 use guildhall_protocol::{Chain, GroupId, Loss, Record, SecretKey};
 use guildhall_tenure::lease::Attempt;
 use tokio::time::Instant;
 
 use super::grounds::lacks_settlement;
+use crate::key_logs::LOST_KEYS_MAX;
 use crate::rollback::begin_ticks;
 use crate::{Authority, Reopening};
 
@@ -19,6 +20,8 @@ pub struct Rescue {
     pub is_time_agreed: bool,
     /// Homes are asked for lost keys only before this. They submit the rest to the new tenure.
     pub keys_by: Instant,
+    /// Those that the old server has left with a witness.
+    pub left_keys: Vec<LostKey>,
 }
 
 impl Authority {
@@ -61,9 +64,11 @@ impl Authority {
         let known = Known { rivals: known.rivals, ..chain.clone().into() };
         let salt = self.replica.host.random.bytes();
         let is_late = rescue.as_ref().is_some_and(|it| it.keys_by <= Instant::now());
-        let keys = if is_late { Vec::new() } else { self.lost_keys(copy).await };
+        let mut keys = if is_late { Vec::new() } else { self.lost_keys(copy).await };
         let command = match rescue {
-            Some(Rescue { attempt, is_time_agreed, .. }) => {
+            Some(Rescue { attempt, is_time_agreed, left_keys, .. }) => {
+                keys.extend(left_keys);
+                keys.truncate(LOST_KEYS_MAX);
                 Command::Rescue { attempt, is_time_agreed, known, key, salt, missing, keys }
             }
             None => Command::DeclareLoss { known, key, salt, missing, keys },

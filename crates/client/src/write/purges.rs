@@ -92,6 +92,9 @@ impl Group {
             return Ok(position < read.stream.readable().start);
         };
         let is_at = |naming: Option<Naming>, at| naming.is_some_and(|it| it.position == at);
+        if commit.entry().is_some_and(|it| matches!(it.content, Content::Channel(_))) {
+            return Ok(self.channels().await?.iter().any(|(_, it)| is_at(it.naming, position)));
+        }
         let author = match commit.entry().filter(|it| it.content.names_author()) {
             Some(entry) => self.member(stream, entry.author).await?,
             None => None,

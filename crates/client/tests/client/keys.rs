@@ -274,7 +274,6 @@ fn a_rescue_begins_with_a_key_that_its_home_lists_after_a_thousand_others() {
 }
 
 #[test]
-#[should_panic(expected = "K1115: the old key is back")]
 fn a_rescue_brings_back_no_key_whose_replacement_only_the_lost_server_knew() {
     run(async {
         let world = Federation::new(Policy::Full).await;

@@ -188,6 +188,9 @@ fn describe(status: &Status) -> Vec<String> {
     lines.extend(status.awaited_witness.map(|witness| {
         format!("  THE START WAITS for the witness {witness:.12}: until then it serves no group, and renews no lease")
     }));
+    lines.extend(status.former_witnesses.iter().map(|witness| {
+        format!("  THE FORMER WITNESS {witness:.12} DOES NOT ANSWER: the next start of all replicas would wait for it")
+    }));
     lines.extend(status.is_emptied.then(|| {
         "  IT BEGAN ON EMPTY DISKS, but a witness knows that it has run before: it takes no group".into()
     }));

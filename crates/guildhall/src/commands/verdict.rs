@@ -75,6 +75,11 @@ pub fn of_server<E>(answers: &[Result<Status, E>]) -> Outcome {
             "mend the link; if those servers are gone, no disk went back and no group was rescued: guildhall server confirm silence (formerly confirm-silence)",
         ),
         (
+            any(|it| !it.former_witnesses.is_empty()),
+            "a former witness has not heard of the change",
+            "mend the link; if it is gone for good: guildhall server confirm silence",
+        ),
+        (
             any(|it| it.is_emptied),
             "the server began on empty disks, but has run before, so it takes no group",
             "mount its volumes and restart each replica; if they are gone for good: guildhall server confirm new",

@@ -74,6 +74,9 @@ pub fn group(request: &PeerRequest) -> Option<GroupId> {
         | PeerRequest::Moved(..)
         | PeerRequest::KeepKeys(_)
         | PeerRequest::KeptKeys(_)
+        | PeerRequest::HasKeys(_)
+        | PeerRequest::KeepKeysFor { .. }
+        | PeerRequest::KeptKeysOf { .. }
         | PeerRequest::KeyHead(_) => None,
         PeerRequest::Follow { group, .. }
         | PeerRequest::HasMore { group, .. }

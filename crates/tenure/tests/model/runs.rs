@@ -1,4 +1,4 @@
-//! Starts, crashes at any step, changes of witness, and one copy of the server's disks that is put back.
+//! Starts, crashes at any step, silences, changes of witness, and one copy of the server's disks that is put back.
 
 use std::collections::BTreeSet;
 
@@ -72,6 +72,9 @@ impl Model for World {
                 it.recording = Some((Recording::new(&listed, Some(it.disk.named)), it.drawn));
             }),
             None => {}
+            Some((recording, _)) if !recording.has_all_answers() && recording.poll().is_none() => {
+                step("give up", &|it| it.recording = None);
+            }
             Some((recording, run)) => step("go on", &|it| match recording.poll() {
                 Some(next) => {
                     let event = it.take(next.clone(), *run);
@@ -83,6 +86,11 @@ impl Model for World {
                     it.is_copy_old |= is_later && !it.has_gone_back;
                 }
             }),
+        }
+        if let Some((recording, _)) = &self.recording
+            && matches!(recording.poll(), Some(Step::Ask(_) | Step::Record(_)))
+        {
+            step("hear nothing", &|it| it.recording.as_mut().unwrap().0.handle(Event::Silent));
         }
         match &self.copy {
             // Until a server has listed a witness, it has nobody to ask but the one that it names.
@@ -121,4 +129,16 @@ fn no_server_serves_on_disks_from_before_a_recorded_run_and_no_crash_holds_one()
 fn a_server_that_forgets_its_former_witness_is_caught() {
     let fault = search(World { forgets_list: true, ..World::default() }, |_| {}).unwrap_err();
     assert!(fault.starts_with("it serves on a copy"), "{fault}");
+}
+
+#[test]
+fn a_silent_former_witness_stays_listed_and_the_named_one_records() {
+    let (mut recording, mut steps) = (Recording::new(&[0].into(), Some(1)), Vec::new());
+    while let Some(step) = recording.poll().cloned() {
+        recording.handle(if step == Step::Ask(0) { Event::Silent } else { Event::Done });
+        steps.push(step);
+    }
+    let list = Step::List([0, 1].into());
+    assert_eq!(steps, [Step::Ask(0), Step::Ask(1), list, Step::Begin, Step::Record(1)]);
+    assert!(!recording.has_all_answers());
 }

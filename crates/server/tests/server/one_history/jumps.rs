@@ -369,3 +369,24 @@ fn a_circle_that_is_made_again_by_the_same_entry_after_a_rollback_uses_no_positi
         assert_ne!(seen[0], seen[1]);
     });
 }
+
+#[test]
+fn a_purge_over_a_jump_takes_a_channels_name_only_if_that_is_no_longer_in_use() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (owner, stream) = (&scene.owner, scene.stream);
+        let channel = owner.create_channel("first", Policy::Full).await.unwrap();
+        for (name, is_in_use) in [("IN USE", true), ("FORMER", false)] {
+            let from = owner.rename_channel(channel, name).await.unwrap().position();
+            cut_power(&scene.first).await;
+            if !is_in_use {
+                owner.rename_channel(channel, "IN USE").await.unwrap();
+            }
+            let to = scene.say("spam").await;
+            owner.purge(stream, Vec::from_iter(Some(from..to + 1))).await.unwrap();
+            assert_eq!(owner.channels().await.unwrap()[0].1.name, "IN USE");
+        }
+        sleep(seconds(70)).await;
+        assert_eq!(scene.first.files_with(b"FORMER"), []);
+    });
+}

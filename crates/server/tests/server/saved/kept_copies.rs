@@ -361,3 +361,32 @@ fn a_rescue_takes_the_standbys_copy_although_a_beaten_and_a_passed_over_one_lie_
         assert_eq!(texts[texts.len() - 2..], ["newest", "rescued"]);
     });
 }
+
+#[test]
+fn going_back_to_a_copy_keeps_the_name_that_lies_just_before_a_jump() {
+    run(async {
+        let it = Guarded::new().await;
+        let (scene, owner) = (&it.scene, &it.scene.owner);
+        scene.first.crash_all();
+        scene.first.start_all().await;
+        let circle = scene.circle(&[]).await;
+        owner.send_text(circle, "EXPIRED").await.unwrap();
+        let settings =
+            async || owner.read(circle, Window::NONE).await.unwrap().stream.settings().clone();
+        let before = settings().await;
+        assert!(!before.name.is_empty() && before.jumps[0].index == 1);
+        sleep(seconds(30)).await;
+        part(scene, &scene.first, &it.standby);
+        scene.say("only here").await;
+        owner.rescue(None).await.unwrap();
+        scene.world.heal();
+        owner.set(circle, Setting::RetentionS(Some(5))).await.unwrap();
+        sleep(seconds(150)).await;
+        assert!(!holds(&scene.first, "EXPIRED"));
+
+        it.standby.crash_all();
+        owner.reopen_risking_fork(Some(&scene.first.hint())).await.unwrap();
+        assert_eq!(settings().await.name, before.name);
+        scene.audit().await;
+    });
+}

@@ -46,5 +46,6 @@ mod superseded;
 pub mod swept_history;
 mod trials;
 mod whole_backups;
-pub mod writers;
+pub mod witnessed_keys;
+mod writers;
 pub mod wrong_directories;

@@ -123,9 +123,7 @@ fn a_former_witness_shows_disks_from_before_the_change_and_is_not_needed_after_i
             let (site, _second) = (&scene.first, scene.home("second").await);
             sleep(seconds(15)).await;
             let disks = site.back_up();
-            for replica in site.replicas() {
-                site.server(replica).reload(Config { replica, ..naming("first", "second") });
-            }
+            reload(site, &naming("first", "second"));
             sleep(seconds(15)).await;
             if goes_back {
                 site.restore(&disks).await;
@@ -154,5 +152,111 @@ fn two_servers_that_name_each_other_start_together() {
         tokio::join!(scene.first.start_all(), other.start_all());
         assert!(is_served_within(&scene, seconds(20)).await);
         theirs.send_text(theirs.id().stream(), "served").await.unwrap();
+    });
+}
+
+#[test]
+fn a_witness_that_is_restored_from_its_backup_still_shows_older_disks() {
+    run(async {
+        let (scene, witness) = with_witness().await;
+        let keeper = Keeper::new(&scene.world, "kept", &witness);
+        sleep(seconds(15)).await;
+        keeper.back_up().await.unwrap();
+        scene.first.stop_all().await;
+        let disks = scene.first.back_up();
+        scene.first.start_all().await;
+        scene.say("saved").await;
+        scene.first.stop_all().await;
+        keeper.back_up().await.unwrap();
+        keeper.restore(&witness, &[0]).await;
+        scene.first.restore(&disks).await;
+        assert_held(&scene).await;
+    });
+}
+
+#[test]
+fn a_second_rollback_shows_although_the_first_has_left_the_servers_time_behind() {
+    for is_backup in [true, false] {
+        run(async {
+            let (scene, witness) = with_witness().await;
+            let (site, keeper) = (&scene.first, Keeper::new(&scene.world, "kept", &scene.first));
+            sleep(seconds(15)).await;
+            keeper.back_up().await.unwrap();
+            let disks = site.back_up();
+            sleep(seconds(1500)).await;
+            for _ in 0..3 {
+                site.stop_all().await;
+                site.start_all().await;
+                scene.say("lost").await;
+            }
+            // Nobody can confirm the time, since every clock is as it was.
+            [site, &witness].iter().for_each(|it| it.each(|node| node.set_clock_offset(-1500)));
+            scene.world.node("owner:0").set_clock_offset(-1500);
+            match is_backup {
+                true => drop(keeper.restore(site, &[0]).await),
+                false => site.restore(&disks).await,
+            }
+            assert_held(&scene).await;
+            site.server(0).reopen(true).await.unwrap();
+            sleep(seconds(30)).await;
+            scene.say("reopened").await;
+
+            let disks = site.back_up();
+            scene.say("saved").await;
+            sleep(seconds(25)).await;
+            site.restore(&disks).await;
+            assert_held(&scene).await;
+        });
+    }
+}
+
+fn reload(site: &Site, config: &Config) {
+    site.replicas()
+        .for_each(|replica| site.server(replica).reload(Config { replica, ..config.clone() }));
+}
+
+#[test]
+fn a_new_witness_is_sent_runs_although_the_former_one_is_dead_and_the_status_says_so() {
+    run(async {
+        let (scene, former) = with_witness().await;
+        let (site, _second) = (&scene.first, scene.home("second").await);
+        sleep(seconds(15)).await;
+        former.crash_all();
+        reload(site, &naming("first", "second"));
+        sleep(seconds(30)).await;
+        let disks = site.back_up();
+        scene.say("saved").await;
+        sleep(seconds(25)).await;
+        let statuses = site.statuses();
+
+        site.crash_all();
+        site.replicas().for_each(|replica| site.node(replica).disk().restore(&disks[replica]));
+        let site = scene.site_with(naming("first", "second")).await;
+        sleep(seconds(15)).await;
+        assert!(site.is_in_phase("restored") || site.is_in_phase("held"), "{:?}", site.statuses());
+        site.server(0).confirm_silence().await.unwrap();
+        sleep(seconds(15)).await;
+        assert_held(&scene).await;
+        assert!(statuses.iter().any(|it| it.former_witnesses == [former.key()]));
+        assert!(site.statuses().iter().all(|it| it.former_witnesses.is_empty()));
+    });
+}
+
+#[test]
+fn a_witness_that_has_moved_is_found_once_it_is_a_former_one() {
+    run(async {
+        let (scene, former) = with_witness().await;
+        let (site, _second) = (&scene.first, scene.home("second").await);
+        sleep(seconds(15)).await;
+        former.crash_all();
+        scene.world.node("moved:0").disk().restore(&former.back_up()[0]);
+        let moved = scene.site_with(Config { key: key_of("witness"), ..config("moved", 1) }).await;
+        reload(site, &Config { witness: Some(moved.hint()), ..config("first", 3) });
+        sleep(seconds(25)).await;
+        reload(site, &naming("first", "second"));
+        sleep(seconds(25)).await;
+        site.crash_all();
+        let _site = scene.site_with(naming("first", "second")).await;
+        assert!(is_served(&scene).await);
     });
 }
