@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
+import { mergedChoice } from "../src/client/follows.js";
 import { type Cursor, cursorAfter, isDue, merged, type Progress } from "../src/client/progress.js";
 import { startOf } from "../src/client/start.js";
 import {
@@ -43,6 +44,9 @@ for (const { name, base, ours, theirs, merged: expected } of vectors("cursors").
     assert.deepEqual(merged(progress(base), progress(ours), progress(theirs)), progress(expected));
   });
 }
+
+for (const { name, ours, unsaved, theirs, merged: expected } of vectors("cursors").follows)
+  test(`follows: ${name}`, () => assert.equal(mergedChoice(ours, unsaved, theirs), expected));
 
 for (const { name, floor, first, joined, end, cursor, resumed, screen, left, kind, start } of vectors("starts").cases) {
   test(`starts: ${name}`, () => {

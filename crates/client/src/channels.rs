@@ -50,43 +50,56 @@ impl Group {
         Ok(all)
     }
 
-    /// Has later sessions and snapshots include `channel`, also after [`Group::state`] is restored once
-    /// a session has had it. For a session that is open, see [`crate::Session::follow`].
-    /// Any channel can be paged and written without this.
+    /// Has later sessions, snapshots and inboxes include `channel`. It is part of the [state](Group::state).
+    /// For a session that is open, see [`crate::Session::follow`]. Any channel can be paged and written without this.
     pub fn follow(&self, channel: StreamId) -> Result<(), Error> {
-        let followed = &mut self.reader().channels;
+        let reader = &mut *self.reader();
         if !channel.is_channel() {
             return Err(Refusal::Misplaced.into());
         }
-        if followed.len() >= CHANNELS_MAX && !followed.contains_key(&channel) {
+        if !reader.follows.has(channel) && reader.follows.channels().count() >= CHANNELS_MAX {
             return Err(Refusal::TooLarge.into());
         }
-        followed.insert(channel, None);
+        reader.follows.choose(channel, true);
+        reader.modes.remove(&channel);
+        reader.tell_inboxes();
         Ok(())
     }
 
     /// The same, but a tail has this `mode` there, whatever it has elsewhere. That is not stored.
     pub fn follow_as(&self, channel: StreamId, mode: TailMode) -> Result<(), Error> {
-        self.follow(channel).map(|()| _ = self.reader().channels.insert(channel, Some(mode)))
+        self.follow(channel).map(|()| _ = self.reader().modes.insert(channel, mode))
     }
 
     /// Undoes [`Self::follow`], and forgets how far the channel was read.
     pub fn unfollow(&self, channel: StreamId) {
         let reader = &mut *self.reader();
-        if reader.channels.remove(&channel).is_some() {
+        if channel.is_channel() {
+            reader.follows.choose(channel, false);
             reader.cursors.set(channel, Progress::Unread);
+            reader.tell_inboxes();
         }
     }
 
     /// The channels that are followed, in the order of their ids.
     pub fn followed(&self) -> Vec<StreamId> {
-        self.reader().channels.keys().copied().collect()
+        self.reader().follows.channels().collect()
     }
 
-    /// The same, each with its mode for a reader whose own is `usual`.
+    /// Follows those of `channels` that are not followed yet.
+    pub(crate) fn follow_all(
+        &self,
+        channels: impl IntoIterator<Item = StreamId>,
+    ) -> Result<(), Error> {
+        let is_new = |it: &StreamId| !self.reader().follows.has(*it);
+        channels.into_iter().filter(is_new).try_for_each(|it| self.follow(it))
+    }
+
+    /// The followed channels, each with its mode for a reader whose own is `usual`.
     pub(crate) fn modes(&self, usual: TailMode) -> guildhall_protocol::Modes {
-        let channels = &self.reader().channels;
-        let channels = channels.iter().map(|(id, mode)| (*id, mode.unwrap_or(usual))).collect();
+        let reader = self.reader();
+        let with_mode = |id| (id, reader.modes.get(&id).copied().unwrap_or(usual));
+        let channels = reader.follows.channels().map(with_mode).collect();
         guildhall_protocol::Modes { own: usual, channels, is_partial: false, known_offers: None }
     }
 

@@ -107,7 +107,8 @@ impl Outbox {
         self.add(id, stream, Content::Message { content_type: "text/plain".into(), body }).await
     }
 
-    /// Creates one circle for `id`, however often this is called, and waits for its stream.
+    /// Creates one circle for `id`, however often this is called, and waits for its stream. An id that
+    /// another kind of item has is refused as [`Refusal::Misplaced`].
     pub async fn create_circle(
         &self,
         id: &str,
@@ -115,6 +116,9 @@ impl Outbox {
         history: Policy,
     ) -> Result<StreamId, Error> {
         let content = Content::Create { name: name.into(), history, profile: Profile::default() };
+        if self.get(id).is_some_and(|it| !it.may_be_creation()) {
+            return Err(Refusal::Misplaced.into());
+        }
         self.add(id, StreamId::ZERO, content).await?;
         match (self.landed(id).await, self.get(id)) {
             // It was made, and a loss has taken it for good.

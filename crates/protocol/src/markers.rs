@@ -71,6 +71,11 @@ impl Markers {
         self.0.get(&prefix(stream)).map_or(0, |(next, _)| *next)
     }
 
+    /// That of the last commit read, or 0.
+    pub fn time(&self, stream: StreamId) -> Time {
+        self.0.get(&prefix(stream)).map_or(0, |(_, time)| *time)
+    }
+
     /// Takes on those of `other` that are further.
     pub fn merge(&mut self, other: &Self) {
         for (&stream, &theirs) in &other.0 {

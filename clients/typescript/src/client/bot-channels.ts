@@ -12,8 +12,8 @@ import type { GroupReader } from "./reader.js";
 const CHANNELS_AT_ONCE = 4;
 
 export class BotChannels {
-  /** The root of the list of channels, when all of them were last followed. */
-  private listed: Hash = ZERO;
+  /** The last list of channels, and its root. */
+  private listed: { readonly root: Hash; readonly all: readonly Hash[] } = { root: ZERO, all: [] };
 
   constructor(
     private readonly reader: GroupReader,
@@ -40,13 +40,17 @@ export class BotChannels {
 
   /** Says whether the group-wide state lists a channel that was not followed, and now is. */
   async followNew({ head, tip }: StreamState, signal: AbortSignal): Promise<boolean> {
-    if (!this.followsAll || tip.roots.channels === this.listed) return false;
-    const [{ channels }, all] = [this.reader, [] as Hash[]];
-    for await (const { rows } of this.reader.list(head.stream, "Channels", signal))
-      check(all.push(...rows.map(([id]) => id)) <= LIMITS.channels, "Rows");
-    const added = all.filter((id) => !channels.has(id));
-    for (const id of added) channels.add(id);
-    this.listed = tip.roots.channels;
-    return added.length > 0;
+    if (!this.followsAll) return false;
+    if (tip.roots.channels !== this.listed.root) {
+      const all: Hash[] = [];
+      for await (const { rows } of this.reader.list(head.stream, "Channels", signal))
+        check(all.push(...rows.map(([id]) => id)) <= LIMITS.channels, "Rows");
+      this.listed = { root: tip.roots.channels, all };
+    }
+    // Another process may have unfollowed one.
+    const { follows } = this.reader;
+    const before = follows.channels.size;
+    for (const id of this.listed.all) if (!follows.channels.has(id)) follows.choose(id, true);
+    return follows.channels.size > before;
   }
 }

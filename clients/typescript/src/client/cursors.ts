@@ -175,11 +175,19 @@ export class GroupCursors {
   merge(saved: SavedCursors, rewinds?: Rewinds): void {
     for (const [stream, position] of rewinds?.ours ?? []) this.renumber(stream, position);
     const all = this.isCleared ? [this.released] : [this.kept, this.released];
+    const trails = new Map(saved.trails);
     for (const [stream, stored] of [...saved.left.map(([id, at]) => [id, left(at)] as const), ...saved.cursors]) {
       const [limit, back] = [this.rewinds.get(stream), rewinds?.theirs.get(stream)];
       const read = back === undefined ? stored : rewound(stored, back);
       const theirs = limit === undefined ? read : rewound(read, limit.messages, limit.commits);
-      for (const ours of all) ours.set(stream, merged(undefined, ours.progress(stream), theirs));
+      for (const ours of all) {
+        const [own, other] = [ours.trails.get(stream), trails.get(stream)];
+        // Whoever has followed a loss may have gone back for it. What the other has read since is then no longer delivered.
+        const lead = own && other ? other.edition - own.edition : 0;
+        if (lead > 0) ours.set(stream, theirs);
+        else if (lead === 0 || !ours.progress(stream))
+          ours.set(stream, merged(undefined, ours.progress(stream), theirs));
+      }
     }
     for (const ours of all) ours.mergeTrails(saved.trails);
   }

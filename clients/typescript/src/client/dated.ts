@@ -11,7 +11,8 @@ export async function positionAt(
   read: (window: Window) => Promise<StreamView>,
 ): Promise<Position> {
   let [start, end] = [storedMember.floor, state.head.position + 1n];
-  // Most often it is the first.
+  // Most often it is the first, or there is none.
+  if (state.tip.time < time) start = end;
   for (let middle = start; time > 0 && start < end; middle = (start + end) / 2n) {
     const [commit] = (await read({ kind: "From", start: numbering.position(middle), count: 1 })).page;
     if (commit && commit.header.time < time) start = middle + 1n;

@@ -75,8 +75,8 @@ export class Erasures {
   }
 
   /** Undefined unless it is a channel that the user can read. */
-  async readChannel(stream: Hash, { streams }: Snapshot): Promise<StreamView | undefined> {
-    if (!isChannel(stream) || streams.length === 0) return undefined;
+  async readChannel(stream: Hash, snapshot?: Snapshot): Promise<StreamView | undefined> {
+    if (!isChannel(stream) || snapshot?.streams.length === 0) return undefined;
     return this.parts.reader.read(stream, newest(0), never()).catch((error: unknown) => {
       if (!(error instanceof Refused && error.refusal === "NoAccess")) throw error;
       return undefined;

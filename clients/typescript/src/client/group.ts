@@ -58,7 +58,7 @@ export class Group extends OwnerCalls {
   private rival: Saved | null = null;
   /** @internal How far the user has read, on this device or another. See `Client.inbox`. */
   markers: readonly Marker[] = [];
-  /** @internal Each is called when the user has made a commit in `stream`, or opened a session. */
+  /** @internal Each is called when the user has made a commit in `stream`, opened a session, or followed other channels. */
   readonly onActed = new Set<(stream?: Hash) => void>();
 
   /** Use `Client.group` or `Client.restore`. */
@@ -89,6 +89,7 @@ export class Group extends OwnerCalls {
       const text = writeSaved(
         rival ? { ...rival, ...this.savedWrites() } : this.savedHandled(cursors.saved("released")),
       );
+      this.parts.reader.follows.noteSaved();
       return { text, done: () => requester.record.noteStored(items) };
     };
     const keeper = new Keeper({
@@ -96,13 +97,10 @@ export class Group extends OwnerCalls {
       write,
       releaseCursors: () => cursors.release(),
     });
-    const acted = (stream?: Hash) => {
-      for (const listener of this.onActed) listener(stream);
-    };
-    requester.receipted = acted;
+    requester.receipted = (stream) => this.acted(stream);
     const reached = () => {
       this.outbox.hasten();
-      acted();
+      this.acted();
     };
     const parts = {
       user,
@@ -135,16 +133,17 @@ export class Group extends OwnerCalls {
     group.parts.requester.ledger.hindsight.recall(saved.deposed);
     group.parts.requester.losses.merge(null, saved.losses);
     cursors.merge(saved);
-    for (const [stream] of saved.cursors) if (isChannel(stream)) reader.channels.add(stream);
+    group.mergeFollows(saved);
     group.parts.requester.record.merge(saved.record);
     group.parts.requester.erased.merge(saved.erased);
     group.markers = saved.markers;
     return group;
   }
 
-  /** What to store between runs: the chain, the verified heads, receipts, how far events were delivered, the outbox, and the user's own last entries. No key. */
+  /** What to store between runs: the chain, the verified heads, receipts, the followed channels, how far events were delivered, the outbox, and the user's own last entries. No key. */
   save(): string {
     this.parts.cursors.confirm();
+    this.parts.reader.follows.noteSaved();
     return writeSaved(this.savedHandled());
   }
 
@@ -209,14 +208,36 @@ export class Group extends OwnerCalls {
   }
 
   /** What holds on any branch of the chain. */
-  private savedWrites(): Pick<Saved, "record" | "erased" | "markers"> {
+  private savedWrites(): Pick<Saved, "record" | "erased" | "markers" | "follows"> {
     const { record, erased } = this.parts.requester;
-    return { record: record.saved(), erased: erased.saved(), markers: this.markers };
+    return {
+      record: record.saved(),
+      erased: erased.saved(),
+      markers: this.markers,
+      follows: this.parts.reader.follows.saved(),
+    };
+  }
+
+  private acted(stream?: Hash): void {
+    for (const listener of this.onActed) listener(stream);
+  }
+
+  private takeFollowed(): void {
+    this.parts.renew?.();
+    this.acted();
+  }
+
+  /** Call it once the cursors are merged. */
+  private mergeFollows(saved: Saved): void {
+    const { reader, cursors } = this.parts;
+    if (reader.follows.merge(saved.follows)) this.takeFollowed();
+    for (const [stream] of cursors.saved().cursors)
+      if (isChannel(stream) && !this.followed.has(stream)) cursors.leave(stream);
   }
 
   /**
    * Takes on what another process has saved of this group beyond what is known here: a longer chain, and later heads,
-   * receipts and cursors. So the next `save` undoes none of it. An open session skips nothing for it, and a rival branch
+   * receipts, follows and cursors. So the next `save` undoes none of it. An open session skips nothing for it, and a rival branch
    * is left out.
    */
   merge(text: string): void {
@@ -226,6 +247,11 @@ export class Group extends OwnerCalls {
     this.parts.requester.erased.merge(saved.erased);
     this.outbox.start();
     this.markers = mergeMarkers(this.markers, saved.markers);
+    this.mergeBranch(saved);
+    this.mergeFollows(saved);
+  }
+
+  private mergeBranch(saved: Saved): void {
     this.rival = null;
     try {
       if (saved.chain.records.length > 0) this.parts.directory.learn(saved.chain);
@@ -238,7 +264,8 @@ export class Group extends OwnerCalls {
     const theirs = chain?.tenures.findLast(({ record }) => chain.hashes.indexOf(record) < saved.chain.records.length);
     this.parts.cursors.merge(saved, losses.merge(chain, saved.losses));
     // The other process may not have heard of a loss.
-    if (chain && theirs && !chain.continues(theirs.record)) losses.setAside(chain, saved.heads, heldIn(saved).receipts);
+    const { heads, receipts } = heldIn(saved);
+    if (chain && theirs && !chain.continues(theirs.record)) losses.setAside(chain, heads, receipts, saved.losses);
     else this.parts.reader.merge(saved);
   }
 
@@ -300,32 +327,35 @@ export class Group extends OwnerCalls {
 
   /** The channels that sessions and snapshots include. Any channel can be paged and written without that. */
   get followed(): ReadonlySet<Hash> {
-    return this.parts.reader.channels;
+    return this.parts.reader.follows.channels;
   }
 
   /**
-   * Adds to `followed`. An open session goes on with a new snapshot. It is saved once a session has had the channel.
+   * Adds to `followed`. An open session goes on with a new snapshot.
    * With a `mode`, which is not saved, a tail has that one there, whatever it has elsewhere.
    */
   followChannel(channel: Hash, mode?: TailMode): void {
-    const { channels, modes } = this.parts.reader;
+    const [{ follows, modes }, channels] = [this.parts.reader, this.followed];
     encode(Hash, channel);
     if (!isChannel(channel)) throw new Refused("Misplaced");
     if (mode !== undefined) encode(TailMode, mode);
-    if (channels.has(channel) && modes.get(channel) === mode) return;
     if (!channels.has(channel) && channels.size >= LIMITS.channels) throw new Refused("TooLarge");
-    channels.add(channel);
+    const isSame = channels.has(channel) && modes.get(channel) === mode;
+    follows.choose(channel, true);
     if (mode) modes.set(channel, mode);
     else modes.delete(channel);
-    this.parts.renew?.();
+    if (!isSame) this.takeFollowed();
   }
 
   /** Undoes `followChannel`. An open session tells it as `StreamRemoved`. */
   unfollowChannel(channel: Hash): void {
-    if (!this.parts.reader.channels.delete(channel)) return;
-    this.parts.reader.modes.delete(channel);
+    const [{ follows, modes }, wasFollowed] = [this.parts.reader, this.followed.has(channel)];
+    encode(Hash, channel);
+    if (isChannel(channel)) follows.choose(channel, false);
+    if (!wasFollowed) return;
+    modes.delete(channel);
     this.parts.cursors.leave(channel);
-    this.parts.renew?.();
+    this.takeFollowed();
   }
 
   /** Moves each stream's read marker past all that has been delivered, as for a state that was saved before there were markers. */
@@ -486,7 +516,7 @@ export class Group extends OwnerCalls {
   }
 
   private async follow(view: View, joins: readonly Addressed[]): Promise<Session> {
-    const follower = new Follower(this.parts, view);
+    const [follower, { keeper }] = [new Follower(this.parts, view), this.parts];
     const open = async (sent: readonly Addressed[]) => {
       const opened = await follower.open(sent);
       noteJoins(this.parts.requester.record, opened.value.chain, sent, opened.value.answer);
@@ -516,7 +546,10 @@ export class Group extends OwnerCalls {
       if (streams.length === 0 && (sent[0] || !follower.lost.hasUntold(opened.value.chain)))
         throw sent[0] && refusals[0] ? errorForEntry(sent[0], refusals[0]) : new Refused("NoAccess");
       await keepKeys(this.parts, opened.value.answer);
-      return follower.session(opened);
+      const session = follower.session(opened);
+      // Or a run that is killed now would leave the next to start at its own first screen.
+      if (keeper.store && !this.parts.cursors.saved("released").isResumed) await keeper.persist();
+      return session;
     } catch (error) {
       follower.close();
       throw error;

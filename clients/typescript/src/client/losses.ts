@@ -79,13 +79,17 @@ export class Losses {
   /**
    * Takes heads that tenures of `chain` have signed out of use. Only the `proven` are sure to be of the history that the
    * numberings are of. Any other that follows a jump, and is no receipt, lies in that jump's hole, and so never binds again.
+   * Heads from a store go by the numberings that were `saved` with them.
    */
-  setAside(chain: Chain, proven: readonly Held[], others: Iterable<Held>): void {
+  setAside(chain: Chain, proven: readonly Held[], others: Iterable<Held>, saved?: SavedLosses): void {
+    const numberings = saved ? new Map(saved.numberings) : this.numberings;
     for (const [at, head] of [...proven, ...others].entries()) {
       const [tenure, offset] = [chain.tenures[head.tenure], head.statement ? offsetOf(head.statement, head.id) : 0n];
       if (!tenure) continue;
       const position =
-        at < proven.length ? this.positionOf(tenure, head) : firstPosition(tenure) + head.position + offset;
+        at < proven.length
+          ? positionIn(numberings.get(head.stream)?.jumps ?? [], tenure, head.position)
+          : firstPosition(tenure) + head.position + offset;
       this.aside.push([{ record: tenure.record, position }, head]);
     }
     this.aside = this.aside.slice(-ASIDE_MAX);

@@ -9,7 +9,7 @@ import type { Position } from "../wire/numbers.js";
 import { type Hash, type Policy, ZERO } from "../wire/state.js";
 import { Scope } from "./courier/scope.js";
 import { Full, LostRemovals, OverQuota, Unreachable } from "./errors.js";
-import { DISCARDED, hasFailed, type Item, isWaiting, meant, unsigned } from "./record/item.js";
+import { DISCARDED, hasFailed, type Item, isWaiting, mayBeCreation, meant, unsigned } from "./record/item.js";
 import { noteRetraction } from "./record/notes.js";
 import type { WriteRecord } from "./record/record.js";
 import { UNSIGNED } from "./record/rules.js";
@@ -115,6 +115,8 @@ export class Outbox {
 
   /** Creates one circle for `id`, however often this is called, and waits for its stream. */
   async createCircle(id: string, name: string, history: Policy = "SinceJoin"): Promise<Hash> {
+    const known = this.saved.get(id);
+    if (known && !mayBeCreation(known)) throw new RangeError("that id is of an item which makes no circle");
     await this.add(id, ZERO, { kind: "Create", name, history, profile: { name: "", home: null } });
     const made = await this.landed(id).catch((error: unknown) => {
       // It was made, and a loss has taken it for good.

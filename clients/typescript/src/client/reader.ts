@@ -25,6 +25,7 @@ import { type Hash, type Key, type Member, ZERO } from "../wire/state.js";
 import { admitterTo } from "./admissions.js";
 import { GroupCursors } from "./cursors.js";
 import { CallFailed, Forked, PartlyDone, Refused, Unreachable } from "./errors.js";
+import { Follows } from "./follows.js";
 import { furthest } from "./ledger.js";
 import { type Overlap, pagesOf } from "./pages.js";
 import { smaller } from "./progress.js";
@@ -59,7 +60,7 @@ export class GroupReader {
    */
   private readonly unasked = new Set<Hash>();
   /** The channels that each open asks for. */
-  readonly channels = new Set<Hash>();
+  readonly follows = new Follows();
   /** Those whose tail has a mode of its own. */
   readonly modes = new Map<Hash, TailMode>();
   /** For each stream whose floor has been checked, the user's admission. */
@@ -155,7 +156,7 @@ export class GroupReader {
 
   /** One request. Receipts are not checked. */
   private snapshotOf({ expected, windowOf, joins, tail }: Opening, terms: Terms): Promise<Won<Reply<Snapshot>>> {
-    const channels = [...this.channels]
+    const channels = [...this.follows.channels]
       .sort()
       .map((channel) => [channel, (tail && (this.modes.get(channel) ?? tail)) ?? "Full"] as const);
     const own = () => [...new Set([...this.heads.keys(), ...expected])].filter((stream) => !isChannel(stream));

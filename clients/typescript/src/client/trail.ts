@@ -95,6 +95,11 @@ export class Trail implements SavedTrail {
     return (this.dates.at(-1)?.[0] ?? -1n) + 1n;
   }
 
+  /** A process that has slept through losses must not rank below one that was told of only some. */
+  private settle(loss: number): void {
+    [this.loss, this.edition] = [loss, Math.max(this.edition + 1, loss * 2 ** 16)];
+  }
+
   private hasMet({ start, end }: Range): boolean {
     return this.dates.some(([position]) => start <= position && position < end);
   }
@@ -109,7 +114,7 @@ export class Trail implements SavedTrail {
       { start: firstOf(loss + 1), end: firstOf(lossOf(this.dates.at(-1)?.[0] ?? 0n) + 1) },
     ].filter((part) => this.hasMet(part));
     this.dates = this.dates.filter(([position]) => numbering.has(position));
-    [this.loss, this.edition] = [loss, this.edition + 1];
+    this.settle(loss);
     return lost;
   }
 
@@ -125,7 +130,7 @@ export class Trail implements SavedTrail {
       copies.every(([loss, copied]) => loss <= Math.max(lossOf(position), settled) || time < copied);
     const first = this.dates.findIndex((it) => !isKept(it));
     const last = first < 0 ? undefined : this.dates.splice(first).at(-1);
-    [this.loss, this.edition] = [copies.at(-1)?.[0] ?? 0, this.edition + 1];
+    this.settle(copies.at(-1)?.[0] ?? 0);
     const kept = this.dates.at(-1);
     return last && { start: kept ? kept[0] + 1n : this.start, end: firstOf(lossOf(last[0]) + 1) };
   }

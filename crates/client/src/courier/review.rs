@@ -37,9 +37,9 @@ fn has_left(item: &Outgoing) -> bool {
     item.is_signed() || !item.landings.is_empty()
 }
 
-/// Whether the user may read all from `position` on.
-fn shows(stream: &VerifiedStream, position: u64) -> bool {
-    stream.indexes().start <= stream.numbering().index(position)
+/// Whether the user may read all that follows `head`.
+fn shows(stream: &VerifiedStream, head: u64) -> bool {
+    stream.indexes().start <= stream.numbering().index(head + 1)
 }
 
 impl Courier<'_> {
@@ -102,7 +102,7 @@ impl Courier<'_> {
         let (group, mut shown) = (self.group, None);
         if !queue.is_empty()
             && (snapshot.stream(stream).is_some()
-                || group.read_channel(stream, snapshot).await?.is_some())
+                || !snapshot.streams().is_empty() && group.read_channel(stream).await?.is_some())
         {
             self.read_for(stream, queue, breaks).await?;
             // Leaving and coming back meanwhile would have hidden pages without a word.
@@ -138,7 +138,7 @@ impl Courier<'_> {
                     _ if item.is_erasure() && item.judged.is_some() => true,
                     (Some(shown), _) => item.unanswered.is_none_or(|head| shows(shown, head)),
                     // Their turns keep these from landing twice.
-                    (None, Some(Content::Join { .. } | Content::Accept)) => true,
+                    (None, _) if item.is_entrance() => true,
                     // Signed anew it is another circle, which only the outbox can put in its place.
                     (None, Some(Content::Create { .. })) => !item.is_plain,
                     (None, _) => {
@@ -150,7 +150,13 @@ impl Courier<'_> {
                 let is_outdated = item.meant().is_some_and(Content::tightens_history);
                 let deadline = if is_outdated { 0 } else { item.deadline() };
                 match Step::after_search(deadline, snapshot.time(), is_whole) {
-                    Step::Sign => record.change(&item, Outgoing::unsign),
+                    Step::Sign => record.change(&item, |it| {
+                        // Nothing was searched, so only its turn can show that it has not landed.
+                        let unanswered =
+                            it.unanswered.filter(|_| shown.is_none() && it.is_entrance());
+                        it.unsign();
+                        it.unanswered = unanswered;
+                    }),
                     Step::Fail => record
                         .change(&item, |it| (it.status, it.is_told) = (Status::Unknown, false)),
                     _ => {}

@@ -30,6 +30,12 @@ impl Courier<'_> {
         if !review.has_snapshot && !self.queues().values().flatten().all(is_placed) {
             Opener::bare().snapshot(group).await?;
         }
+        // With no head from before it was signed, no search could show that an item has not landed.
+        for (stream, queue) in self.queues() {
+            if !queue.iter().all(is_placed) && group.reader().heads.has(group.id().stream()) {
+                group.read_channel(stream).await?;
+            }
+        }
         let deadline = group.time().await?.saturating_add(LIFETIME_S);
         for batch in self.batches(&review) {
             for item in batch.iter().filter(|it| !it.is_signed()) {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use guildhall_protocol::{Addressed, Content, Entry, Refusal, StreamId, Time, Window};
+use guildhall_protocol::{Addressed, Content, Entry, Refusal, Time, Window};
 
 use super::Courier;
 use crate::Error;
@@ -28,7 +28,7 @@ impl Courier<'_> {
             return Ok(());
         }
         let draft = Entry { deadline, content: content.clone(), ..old.entry.clone() };
-        let (fitted, head) = (self.fit(stream, draft).await?, group.head_position(stream));
+        let (fitted, head) = (self.fit(item, draft).await?, group.head_position(stream));
         // A loss has just set the heads aside. With none, no search could show that it has not landed.
         if group.reader().breaks != breaks {
             return Ok(());
@@ -59,12 +59,8 @@ impl Courier<'_> {
     }
 
     /// The entry to sign, or what has become of a write that has none.
-    async fn fit(
-        &self,
-        stream: StreamId,
-        mut entry: Entry,
-    ) -> Result<Result<Entry, Status>, Error> {
-        let (group, chain) = (self.group, self.group.chain());
+    async fn fit(&self, item: &Outgoing, mut entry: Entry) -> Result<Result<Entry, Status>, Error> {
+        let (group, chain, stream) = (self.group, self.group.chain(), item.stream);
         // The user is out. If they came back just now, it would overtake what may be lost.
         if !group.reader().heads.has(stream)
             && self.has_any(|it, fate| {
@@ -97,10 +93,15 @@ impl Courier<'_> {
                 *position = moved;
             }
             content if content.takes_turn() => {
-                let is_entrance = matches!(content, Content::Join { .. } | Content::Accept);
+                let fate = group.with_record(|_, sight| sight.fate(item).map(|it| it.0));
+                let may_be_there = item.unanswered.is_some() || fate != Some(Fate::Lost);
                 return Ok(match group.ask_turn(stream, content.clone(), entry.deadline).await? {
                     // Whoever is out of a stream cannot read whether their join is there, but its turn is over.
-                    Ok(turn) if is_entrance && Some(turn) > entry.annex.turn => Err(Status::Lost),
+                    Ok(turn)
+                        if item.is_entrance() && may_be_there && Some(turn) > entry.annex.turn =>
+                    {
+                        Err(Status::Lost)
+                    }
                     Ok(turn) => {
                         entry.annex.turn = Some(turn);
                         Ok(entry)

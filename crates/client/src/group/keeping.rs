@@ -44,8 +44,9 @@ impl Group {
     }
 
     fn keep(&self, store: Arc<dyn Store>, base: Option<GroupState>) {
+        let has_places = base.as_ref().is_some_and(|it| it.cursors.is_resumed()).into();
         let (base, (served, calls)) = (base.into(), Default::default());
-        *self.0.kept.lock() = Some(Arc::new(Kept { store, base, served, calls }));
+        *self.0.kept.lock() = Some(Arc::new(Kept { store, base, has_places, served, calls }));
     }
 
     /// Adds what this process has learnt to what others may have stored meanwhile. It blocks. A
@@ -87,7 +88,8 @@ impl Group {
             state
         };
         kept.store.update(&mut merge).map_err(storage)?;
-        *base = Some(own.ok_or_else(|| storage("the store has another group"))?);
+        let own = base.insert(own.ok_or_else(|| storage("the store has another group"))?);
+        kept.has_places.store(own.cursors.is_resumed(), Ordering::SeqCst);
         Ok(())
     }
 
@@ -114,6 +116,16 @@ impl Group {
         match kept.store.blocks() {
             true => tokio::task::spawn_blocking(persist).await.map_err(storage)?,
             false => persist(),
+        }
+    }
+
+    /// Stores where a group that had never been read begins. Or a run that is killed now would leave
+    /// the next to start at its own first screen.
+    pub(crate) async fn persist_first_places(&self) -> Result<(), Error> {
+        let kept = self.0.kept.lock().clone();
+        match kept.is_none_or(|it| it.has_places.load(Ordering::SeqCst)) {
+            true => Ok(()),
+            false => self.persist_aside().await,
         }
     }
 

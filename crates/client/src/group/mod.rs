@@ -71,7 +71,13 @@ impl Group {
         let directory = Directory::new(chain, state.least_tenure, state.card, state.hints);
         let knowledge = Mutex::new(Knowledge {
             finder: Finder::new(&client, directory, state.silences),
-            reader: Reader::new(state.heads.into(), state.cursors, state.losses, state.markers),
+            reader: Reader::new(
+                state.heads.into(),
+                state.cursors,
+                state.follows,
+                state.losses,
+                state.markers,
+            ),
             writes: Writes { record: state.record, erased: state.erased, ..Writes::default() },
         });
         let (id, route) = (state.id, client.dispatcher().new_id());
@@ -102,7 +108,7 @@ impl Group {
     pub fn state(&self) -> GroupState {
         let Knowledge { finder: Finder { directory, sources, .. }, reader, writes } =
             &mut *self.knowledge();
-        let Reader { heads, cursors, losses, markers, rewinds, .. } = reader;
+        let Reader { heads, cursors, follows, losses, markers, rewinds, .. } = reader;
         directory.share_card(self.client());
         GroupState {
             id: self.id(),
@@ -112,6 +118,7 @@ impl Group {
             hints: directory.hints_with(self.client().options().home.as_ref()),
             heads: heads.store(),
             cursors: cursors.clone(),
+            follows: follows.clone(),
             losses: losses.clone(),
             record: writes.record.clone(),
             markers: markers.clone(),

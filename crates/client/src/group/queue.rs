@@ -270,8 +270,7 @@ impl Queue {
         // A full server, say, turns a message away and with it the purge that came behind.
         let is_for_others =
             matches!(cause, Error::Full { .. } | Error::OverQuota { .. } | Error::Declined { .. })
-                && batch.places.len() > 1
-                && self.order == Order::Kept;
+                && batch.places.len() > 1;
         for place in self.own_places(batch) {
             match is_for_others {
                 true => self.take_back(place, true),

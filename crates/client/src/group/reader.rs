@@ -8,6 +8,7 @@ use tokio::sync::watch;
 
 use crate::Group;
 use crate::state::cursor::Cursors;
+use crate::state::follows::Follows;
 use crate::state::heads::Heads;
 use crate::state::losses::Losses;
 use crate::state::progress::{Cursor, Progress};
@@ -15,8 +16,9 @@ use crate::state::progress::{Cursor, Progress};
 pub(crate) struct Reader {
     pub heads: Heads,
     pub cursors: Cursors,
-    /// Those that are [followed](Group::follow), each with its mode if it has one of its own.
-    pub channels: BTreeMap<StreamId, Option<TailMode>>,
+    pub follows: Follows,
+    /// Of the channels that are [followed in their own](Group::follow_as).
+    pub modes: BTreeMap<StreamId, TailMode>,
     /// How often [`Group::clear_cursors`] has been called.
     pub clearings: u64,
     /// See [`Group::rewinds`].
@@ -29,20 +31,26 @@ pub(crate) struct Reader {
     /// The most slots that a read asks for. It is lowered for a link too slow for a whole page.
     pub page_slots_max: u32,
     pub markers: Markers,
-    /// Tells inboxes that the user has made a commit here, or opened a session.
+    /// Tells inboxes that the user has made a commit here, opened a session, or followed other channels.
     pub acted: Option<watch::Sender<()>>,
 }
 
 impl Reader {
-    pub fn new(heads: Heads, cursors: Cursors, losses: Losses, markers: Markers) -> Self {
+    pub fn new(
+        heads: Heads,
+        mut cursors: Cursors,
+        mut follows: Follows,
+        losses: Losses,
+        markers: Markers,
+    ) -> Self {
         let ((clearings, rewinds, breaks, acted), page_slots_max) =
             (Default::default(), PAGE_SLOTS_MAX);
-        let channels =
-            cursors.iter().filter(|it| it.0.is_channel()).map(|it| (it.0, None)).collect();
+        follows.reconcile(&mut cursors);
         Self {
             heads,
             cursors,
-            channels,
+            follows,
+            modes: BTreeMap::new(),
             clearings,
             rewinds,
             losses,

@@ -6,12 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use guildhall_protocol::limits::PAGE_SLOTS_MAX;
-use guildhall_protocol::{Class, Hash, Markers, Positions, StreamId, TailMode, Time, Window};
+use guildhall_protocol::verify::VerifiedStream;
+use guildhall_protocol::{
+    Class, Hash, Markers, Policy, Positions, StreamId, TailMode, Time, Window,
+};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::rules::{
     first_unread, last_own, marker_names, marking, messages_before, of_others, unread_range,
+    unread_since,
 };
 use super::{Shared, Unread};
 use crate::{Direction, Error, Event, Group, GroupState, Session, View};
@@ -35,8 +39,25 @@ struct Tally {
     name: String,
     /// A first unread position, and the messages before it.
     base: Option<(u64, u64)>,
+    /// A time and a loss number, and the first position from then on.
+    dated: Option<((Time, u32), u64)>,
     /// The user's unread messages from other devices, and the position up to which they were looked for.
     elsewhere: (BTreeMap<u64, Time>, u64),
+}
+
+impl Tally {
+    async fn position_at(
+        &mut self,
+        copy: &Group,
+        shown: &VerifiedStream,
+        time: Time,
+    ) -> Result<u64, Error> {
+        let key = (time, guildhall_protocol::loss_of(shown.readable().end));
+        match self.dated {
+            Some((known, position)) if known == key => Ok(position),
+            _ => Ok(self.dated.insert((key, copy.position_at(shown, time).await?)).1),
+        }
+    }
 }
 
 impl Counter {
@@ -125,7 +146,7 @@ impl Counter {
     fn follow_alike(&self, copy: &Group) -> bool {
         let (wanted, own) = (self.group.followed(), copy.followed());
         own.iter().filter(|it| !wanted.contains(it)).for_each(|it| copy.unfollow(*it));
-        wanted.iter().for_each(|it| _ = copy.follow(*it));
+        let _ = copy.follow_all(wanted.iter().copied());
         wanted != own
     }
 
@@ -173,16 +194,26 @@ impl Counter {
             return Ok(());
         };
         let (numbering, total) = (&**follower.numbering(), follower.tip().counts().less_purges());
-        let (marked, own_end) = {
+        let (mut marked, marked_at, own_end) = {
             let (shared, own) = (self.shared.markers.borrow(), &mut self.group.reader().markers);
-            marker_names(stream, numbering).into_iter().for_each(|it| own.merge(&shared.of(it)));
-            (first_unread(own, stream, numbering), own.first_unread(last_own(stream)))
+            let names = marker_names(stream, numbering);
+            names.iter().for_each(|it| own.merge(&shared.of(*it)));
+            let next = first_unread(own, stream, numbering);
+            let times =
+                names.iter().filter(|it| own.first_unread(**it) == next).map(|it| own.time(*it));
+            (next, times.max().unwrap_or(0), own.first_unread(last_own(stream)))
         };
+        let (tally, copy) = (self.streams.entry(stream).or_default(), session.group().clone());
+        let joined_at = session.snapshot().streams()[0].member().joined_at;
+        if stream.channel_policy() == Some(Policy::Full) && marked_at < joined_at {
+            marked = marked.max(tally.position_at(&copy, shown, joined_at).await?);
+        } else if let Some(since) = unread_since(marked, marked_at, numbering) {
+            marked = marked.min(tally.position_at(&copy, shown, since).await?);
+        }
         // No commit of a channel is the user's admission.
         let admitted = shown.stored_member().joined.saturating_sub(stream.is_channel().into());
         let Positions { start, end } =
             unread_range(numbering, marked, admitted, follower.tip().size());
-        let (tally, copy) = (self.streams.entry(stream).or_default(), session.group().clone());
         tally.name.clone_from(self.channels.1.get(&stream).unwrap_or(&follower.settings().name));
         let before = match tally.base {
             _ if start >= end => total,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use guildhall_protocol::{
-    Class, Counts, Index, Markers, Numbering, Positions, StreamId, Time, loss_of,
+    Class, Counts, Index, Jumps, Markers, Numbering, Positions, StreamId, Time, loss_of,
 };
 
 /// How many of a stream's last runs between losses get a marker of their own.
@@ -48,6 +48,14 @@ pub fn first_unread(markers: &Markers, stream: StreamId, numbering: &Numbering) 
     let numbers = Vec::from_iter(run_ends(numbering, u64::MAX).into_keys());
     let runs = numbers.iter().map(|it| markers.first_unread(alias(stream, it + 2)));
     runs.max().filter(|it| *it > 0 && !numbers.contains(&loss_of(furthest))).unwrap_or(furthest)
+}
+
+/// The time from which a stream's commits are unread although they lie before the marker `next`, if there
+/// may be any. A server that has gone back draws another jump, which may land below the marker of a commit
+/// that it has lost.
+pub fn unread_since(next: u64, time: Time, numbering: &Numbering) -> Option<Time> {
+    let is_lost = next.checked_sub(1).is_some_and(|it| !numbering.has(it));
+    (time > 0 && is_lost && numbering.jumps() != Jumps::NONE).then(|| time.saturating_add(1))
 }
 
 /// The positions from the marker on, and after the user's admission at the index `joined`.

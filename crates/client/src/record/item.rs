@@ -136,6 +136,11 @@ impl Outgoing {
         matches!(self.meant(), Some(Content::Create { .. }))
     }
 
+    /// Also once its content is forgotten.
+    pub(crate) fn may_be_creation(&self) -> bool {
+        self.is_creation() || self.meant().is_none() && self.kind == Kind::Other
+    }
+
     /// Whether it is a purge or a retraction. Nothing reverses those, so they are repeated unasked.
     pub(crate) fn is_erasure(&self) -> bool {
         self.meant().is_some_and(|it| it.class() == Class::Purge)
@@ -160,6 +165,10 @@ impl Outgoing {
             Some(Content::Purge { ranges }) => 16 * ranges.len(),
             _ => 0,
         }
+    }
+
+    pub(crate) fn is_entrance(&self) -> bool {
+        matches!(self.meant(), Some(Content::Join { .. } | Content::Accept))
     }
 
     /// For when no copy of it can land.

@@ -73,6 +73,13 @@ impl Session {
         let root = tip.roots().channels;
         if self.channels_root.replace(root).is_some_and(|told| told != root) {
             self.delivery.tell(Event::Channels);
+            // One that is followed may have been made just now, or made again after a loss.
+            let is_missing = |it: &(StreamId, _)| self.snapshot.stream(it.0).is_none();
+            let is_news =
+                self.snapshot.stream(wide).is_some_and(|it| it.tip().roots().channels != root);
+            if is_news && self.delivery.modes.channels.iter().any(is_missing) {
+                self.renew();
+            }
         }
     }
 

@@ -346,6 +346,10 @@ impl Delivery {
             // What was queued before a rewind must not carry the group's cursor past it again.
             let later = reader.rewinds[rewinds..].iter().filter(|(id, _)| *id == stream);
             let limit = later.map(|(_, position)| *position).min().unwrap_or(u64::MAX);
+            // A channel that was unfollowed and followed again has lost its cursor, and this session has read on.
+            let is_back =
+                reader.follows.has(stream) && reader.cursors.progress(stream) == Progress::Unread;
+            let before = if is_back { Progress::Unread } else { before };
             reader.cursors.follow(stream, before, after.capped(limit));
         }
     }

@@ -152,6 +152,7 @@ impl Group {
         if opened.snapshot.streams().is_empty() && !has_news() {
             return Err(Error::NotMember);
         }
-        Ok(Session::new(self.clone(), view.tail, delivery, opened, &screens))
+        let session = Session::new(self.clone(), view.tail, delivery, opened, &screens);
+        self.persist_first_places().await.map(|()| session)
     }
 }

@@ -115,7 +115,7 @@ impl Texts {
         }
         if self.is_in_all_channels && !self.are_channels_listed {
             let group = self.session.group().clone();
-            group.channels().await?.into_iter().try_for_each(|(id, _)| group.follow(id))?;
+            group.follow_all(group.channels().await?.into_iter().map(|(id, _)| id))?;
             self.are_channels_listed = true;
         }
         self.session.take_followed();

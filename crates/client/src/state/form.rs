@@ -17,6 +17,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::GroupState;
 use super::cursor::Cursors;
+use super::follows::Follows;
 use super::heads::StoredHeads;
 use super::losses::{Aside, Losses};
 use super::trail::Trails;
@@ -29,6 +30,8 @@ const HAS_LOSSES: u32 = 1 << 31;
 const HAS_RECORD: u32 = 1 << 30;
 /// From release 0.7.0 on.
 const HAS_ERASED: u32 = 1 << 29;
+/// From release 0.8.0 on.
+const HAS_FOLLOWS: u32 = 1 << 28;
 const FIELDS: &[&str] = &[
     "id",
     "least_tenure",
@@ -43,16 +46,21 @@ const FIELDS: &[&str] = &[
     "silences",
     "erased",
     "deposed",
+    "follows",
 ];
 
 impl Serialize for GroupState {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let flags =
-            if serializer.is_human_readable() { 0 } else { HAS_LOSSES | HAS_RECORD | HAS_ERASED };
+        let flags = if serializer.is_human_readable() {
+            0
+        } else {
+            HAS_LOSSES | HAS_RECORD | HAS_ERASED | HAS_FOLLOWS
+        };
         let mut fields = serializer.serialize_struct("GroupState", FIELDS.len())?;
         fields.serialize_field("id", &self.id)?;
         // No chain comes near it, so a link that names such a tenure is as false with one less.
-        fields.serialize_field("least_tenure", &(self.least_tenure.min(HAS_ERASED - 1) | flags))?;
+        fields
+            .serialize_field("least_tenure", &(self.least_tenure.min(HAS_FOLLOWS - 1) | flags))?;
         fields.serialize_field("chain", &self.chain)?;
         fields.serialize_field("card", &self.card)?;
         fields.serialize_field("hints", &self.hints)?;
@@ -64,6 +72,7 @@ impl Serialize for GroupState {
         fields.serialize_field("silences", &self.silences)?;
         fields.serialize_field("erased", &self.erased)?;
         fields.serialize_field("deposed", &self.heads.deposed)?;
+        fields.serialize_field("follows", &self.follows)?;
         fields.end()
     }
 }
@@ -98,6 +107,8 @@ struct Stored {
     erased: Erased,
     #[serde(default)]
     deposed: BTreeMap<StreamId, Deposed>,
+    #[serde(default)]
+    follows: Follows,
 }
 
 #[derive(Default, Deserialize)]
@@ -124,6 +135,7 @@ impl From<Stored> for GroupState {
             hints,
             heads,
             cursors,
+            follows: stored.follows,
             losses: Losses { numberings, trails, aside },
             record: if is_released { released::record(&own, stored.outbox) } else { stored.record },
             markers,
@@ -162,10 +174,11 @@ impl<'de> Visitor<'de> for Fields {
         let (id, tenure): (_, u32) = (next(&mut fields)?, next(&mut fields)?);
         let has_losses = tenure & HAS_LOSSES != 0;
         let has_record = has_losses && tenure & HAS_RECORD != 0;
+        let has_erased = has_record && tenure & HAS_ERASED != 0;
         let has_lists = has_losses && !has_record;
         Ok(Stored {
             id,
-            least_tenure: if has_losses { tenure & (HAS_ERASED - 1) } else { tenure },
+            least_tenure: if has_losses { tenure & (HAS_FOLLOWS - 1) } else { tenure },
             chain: next(&mut fields)?,
             card: next(&mut fields)?,
             hints: next(&mut fields)?,
@@ -182,13 +195,14 @@ impl<'de> Visitor<'de> for Fields {
             record: next_if(&mut fields, has_record)?,
             markers: next_if(&mut fields, has_losses)?,
             silences: next_if(&mut fields, has_losses)?,
-            erased: match has_record && tenure & HAS_ERASED != 0 {
+            erased: match has_erased {
                 true => next(&mut fields)?,
                 // Release 0.6.0 counted its readers here.
                 false => next_if::<BTreeMap<u32, u32>, _>(&mut fields, has_record)
                     .map(|_| Erased::default())?,
             },
-            deposed: next_if(&mut fields, has_record && tenure & HAS_ERASED != 0)?,
+            deposed: next_if(&mut fields, has_erased)?,
+            follows: next_if(&mut fields, has_erased && tenure & HAS_FOLLOWS != 0)?,
         })
     }
 }

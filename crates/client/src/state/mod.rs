@@ -1,6 +1,7 @@
 //! What is kept of a group between runs.
 
 pub mod cursor;
+pub mod follows;
 mod form;
 pub mod heads;
 pub mod losses;
@@ -20,12 +21,13 @@ use guildhall_protocol::{
 
 use crate::record::{Erased, Record};
 use crate::state::cursor::Cursors;
+use crate::state::follows::Follows;
 use crate::state::heads::{Heads, SignedHead, StoredHeads};
 use crate::state::losses::Losses;
 use crate::state::progress::{Cursor, Progress};
 use crate::{Error, Silence};
 
-/// What to store of a group between runs: its chain, addresses, signed heads, read positions and outbox.
+/// What to store of a group between runs: its chain, addresses, signed heads, followed channels, read positions and outbox.
 /// It holds no key, but does hold the user's own [last entries](crate::Group::lost). The chain is verified again when it is loaded.
 #[derive(Clone, Debug)]
 pub struct GroupState {
@@ -36,6 +38,7 @@ pub struct GroupState {
     pub(crate) hints: Vec<Hint>,
     pub(crate) heads: StoredHeads,
     pub(crate) cursors: Cursors,
+    pub(crate) follows: Follows,
     pub(crate) losses: Losses,
     pub(crate) record: Record,
     pub(crate) markers: Markers,
@@ -56,6 +59,7 @@ impl GroupState {
             hints,
             heads,
             cursors,
+            follows: Follows::default(),
             losses: Losses::default(),
             record: Record::default(),
             markers: Markers::default(),
@@ -122,6 +126,7 @@ impl GroupState {
         self.record.merge(&other.record, &base.record);
         self.erased.merge(&other.erased);
         self.markers.merge(&other.markers);
+        self.follows.merge(&base.follows, &other.follows);
         if self.silences == base.silences {
             self.silences.clone_from(&other.silences);
         }
@@ -134,8 +139,8 @@ impl GroupState {
             let has_changed = forks(base, &other) && !forks(base, self);
             if contest == Some(Contest::Wins) || has_changed && contest != Some(Contest::Loses) {
                 std::mem::swap(self, &mut other);
-                (self.record, self.markers, self.erased) =
-                    (other.record, other.markers, other.erased);
+                (self.record, self.markers, self.erased, self.follows) =
+                    (other.record, other.markers, other.erased, other.follows);
             }
             return;
         }
@@ -152,6 +157,7 @@ impl GroupState {
             (self.chain, self.card) = (other.chain, other.card);
         }
         let own = Losses { numberings: self.losses.numberings.clone(), ..Losses::default() };
+        let settled = trail::settled_only_in(&other.losses.trails, &self.losses.trails);
         self.losses.merge(&other.losses, &base.losses, self.chain.as_ref());
         let mut base_cursors = base.cursors.clone();
         for (stream, position) in own.rewinds_for(&self.losses) {
@@ -174,6 +180,8 @@ impl GroupState {
             other.cursors.rewind(stream, position);
         }
         self.cursors.merge(&base_cursors, &other.cursors);
+        // The other may have gone back for that loss. What was read here since is then no longer delivered.
+        settled.into_iter().for_each(|it| self.cursors.set(it, other.cursors.progress(it)));
         self.cursors.trim(&mut self.losses.trails);
     }
 

@@ -29,6 +29,8 @@ pub(crate) struct Kept {
     pub store: Arc<dyn Store>,
     /// This process's own state when it last loaded or stored it. Locked for the length of an update.
     pub base: Mutex<Option<GroupState>>,
+    /// Whether that state has been read.
+    pub has_places: std::sync::atomic::AtomicBool,
     /// The number of the last call that an update has served. Those that waited together share one.
     pub served: tokio::sync::Mutex<u64>,
     pub calls: std::sync::atomic::AtomicU64,

@@ -85,6 +85,11 @@ impl Trail {
         self.dates.last().map_or(0, |it| it.0 + 1)
     }
 
+    /// A process that has slept through losses must not rank below one that was told of only some.
+    fn settle(&mut self, loss: u32) {
+        (self.loss, self.edition) = (loss, (self.edition + 1).max(loss << 16));
+    }
+
     fn has_met(&self, part: &Positions) -> bool {
         self.dates.iter().any(|it| part.contains(&it.0))
     }
@@ -97,7 +102,7 @@ impl Trail {
             [0..numbering.position(Index(0)), first_of(loss + 1)..first_of(loss_of(last) + 1)];
         let lost = lost.into_iter().filter(|it| self.has_met(it)).collect();
         self.dates.retain(|it| numbering.has(it.0));
-        (self.loss, self.edition) = (loss, self.edition + 1);
+        self.settle(loss);
         lost
     }
 
@@ -111,7 +116,7 @@ impl Trail {
             has(loss_of(position)) && later.all(|(_, copied)| time < *copied)
         };
         let lost = self.dates.split_off(self.dates.iter().take_while(|it| is_kept(it)).count());
-        (self.loss, self.edition) = (copies.last().map_or(0, |it| it.0), self.edition + 1);
+        self.settle(copies.last().map_or(0, |it| it.0));
         let start = self.dates.last().map_or(self.start, |it| it.0 + 1);
         Some(start..first_of(loss_of(lost.last()?.0) + 1))
     }
@@ -138,6 +143,14 @@ fn first_of(loss: u32) -> u64 {
 }
 
 pub(crate) type Trails = BTreeMap<StreamId, Trail>;
+
+/// The streams in which `later` has followed a loss that `earlier` has not.
+pub(crate) fn settled_only_in(later: &Trails, earlier: &Trails) -> Vec<StreamId> {
+    let is_ahead = |it: &Trail, other: &Trail| it.edition > other.edition && it.loss != other.loss;
+    let ahead =
+        later.iter().filter(|(id, it)| earlier.get(id).is_some_and(|old| is_ahead(it, old)));
+    ahead.map(|(stream, _)| *stream).collect()
+}
 
 pub(crate) fn merge(trails: &mut Trails, others: &Trails) {
     for (stream, other) in others {

@@ -79,8 +79,9 @@ impl Group {
             }));
         }
         let mut channels = Vec::new();
-        for stream in wanted.into_iter().filter(|it| snapshot.stream(*it).is_none()) {
-            channels.extend(self.read_channel(stream, snapshot).await?);
+        let is_member = !snapshot.streams().is_empty();
+        for stream in wanted.into_iter().filter(|it| is_member && snapshot.stream(*it).is_none()) {
+            channels.extend(self.read_channel(stream).await?);
         }
         Ok(channels)
     }
@@ -89,9 +90,8 @@ impl Group {
     pub(crate) async fn read_channel(
         &self,
         stream: StreamId,
-        snapshot: &VerifiedSnapshot,
     ) -> Result<Option<VerifiedStream>, Error> {
-        if !stream.is_channel() || snapshot.streams().is_empty() {
+        if !stream.is_channel() {
             return Ok(None);
         }
         match self.read(stream, Window::NONE).await {

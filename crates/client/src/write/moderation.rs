@@ -271,7 +271,10 @@ impl Group {
         time: Time,
     ) -> Result<u64, Error> {
         let (stream, mut left) = (shown.id(), shown.indexes());
-        // Most often it is the first.
+        // Most often it is the first, or there is none.
+        if shown.header().time < time {
+            left.start = left.end;
+        }
         let mut start = left.start;
         while time > 0 && !left.is_empty() {
             let page =

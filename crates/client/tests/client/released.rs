@@ -1,4 +1,4 @@
-//! What release 0.5.0 saved of a user's writes opens whole.
+//! What releases saved of a user's writes and channels opens whole.
 
 use guildhall_client::{Group, GroupState, Options, Status};
 use guildhall_protocol::{Content, Refusal, SecretKey, decode, encode};
@@ -53,6 +53,17 @@ fn a_profile_keeps_its_lost_commits() {
         let mut file: serde_json::Value = serde_json::from_str(file).unwrap();
         for group in opened(serde_json::from_value(file["contents"]["state"].take()).unwrap()) {
             assert_eq!(lost(&group), ["taken", "ban 44", "ban 55", "unban 55"]);
+        }
+    });
+}
+
+#[test]
+fn a_state_of_0_7_0_follows_the_channels_that_it_had_read() {
+    run(async {
+        let state = decode(include_bytes!("../../../../fixtures/follows-0.7.0/rust.bcs")).unwrap();
+        for group in opened(state) {
+            let [channel] = group.followed()[..] else { panic!("{:?}", group.followed()) };
+            assert!(channel.to_string().starts_with("760c1757") && group.cursor(channel).is_some());
         }
     });
 }

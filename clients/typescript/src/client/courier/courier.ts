@@ -83,8 +83,14 @@ export class Courier {
 
   private async signFronts(scope: Scope, review: Review): Promise<void> {
     const { requester, reader } = this.parts;
-    const isPlaced = (item: Item) => review.hasSnapshot || isCreation(item) || reader.heads.has(item.stream);
-    if (!requester.time.isKnown || ![...scope.queues().values()].flat().every(isPlaced)) await reader.probe(never());
+    // With no head from before it was signed, no search could show that an item has not landed.
+    const unplaced = () =>
+      [...scope.queues()].flatMap(([stream, queue]) =>
+        reader.heads.has(stream) || queue.every(isCreation) ? [] : stream,
+      );
+    if (!requester.time.isKnown || (!review.hasSnapshot && unplaced().length > 0)) await reader.probe(never());
+    if (reader.heads.has(this.parts.directory.group))
+      for (const stream of unplaced()) await this.parts.erasures.readChannel(stream);
     const deadline = requester.deadline();
     for (const batch of batches(scope, review)) {
       try {

@@ -8,7 +8,7 @@ import type { Erasures } from "../erasures.js";
 import { Unreachable } from "../errors.js";
 import type { ReadingParts } from "../parts.js";
 import { smaller } from "../progress.js";
-import { deadlineOf, type Item, isErasure, isSigned, isWaiting, meant, unsigned } from "../record/item.js";
+import { deadlineOf, type Item, isEntrance, isErasure, isSigned, isWaiting, meant, unsigned } from "../record/item.js";
 import { epochOf } from "../record/kinds.js";
 import { afterSearch } from "../record/rules.js";
 import { never } from "../timing.js";
@@ -31,9 +31,9 @@ function viewOf({ streams }: Snapshot, stream: Hash): StreamView | undefined {
   return streams.find(({ state }) => state.head.stream === stream);
 }
 
-/** Whether the user may read all from `position` on. */
-function shows({ storedMember, numbering }: StreamView, position: Position): boolean {
-  return storedMember.floor <= numbering.index(position);
+/** Whether the user may read all that follows `head`. */
+function shows({ storedMember, numbering }: StreamView, head: Position): boolean {
+  return storedMember.floor <= numbering.index(head + 1n);
 }
 
 interface Parts extends ReadingParts {
@@ -126,8 +126,10 @@ export class Reviewer {
       // Its salt names a size that the stream may no longer have, and landing twice does no harm.
       const deadline = tightensHistory(content) ? 0 : deadlineOf(item);
       const step = afterSearch(deadline, snapshot.statement.value.time, this.isWhole(item, view));
-      if (step !== "Keep")
-        record.change(item, step === "Sign" ? unsigned(item) : { status: { kind: "Unknown" }, isTold: false });
+      // Nothing was searched, so only its turn can show that it has not landed.
+      const unanswered = !view && isEntrance(item) ? item.unanswered : null;
+      if (step === "Sign") record.change(item, { ...unsigned(item), unanswered });
+      else if (step !== "Keep") record.change(item, { status: { kind: "Unknown" }, isTold: false });
     }
   }
 
@@ -137,7 +139,7 @@ export class Reviewer {
     if (isErasure(item) && item.judged) return true;
     if (view) return item.unanswered === null || shows(view, item.unanswered);
     // Their turns keep these from landing twice.
-    if (kind === "Join" || kind === "Accept") return true;
+    if (isEntrance(item)) return true;
     // Signed anew it is another circle, which only the outbox can put in its place.
     if (kind === "Create") return !item.isPlain;
     return item.unanswered === null && this.parts.requester.fates.of(item) === "Lost";

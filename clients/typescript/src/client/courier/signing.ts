@@ -9,7 +9,7 @@ import type { Hash } from "../../wire/state.js";
 import type { ReadingParts } from "../parts.js";
 import { smaller } from "../progress.js";
 import { survivors } from "../purges.js";
-import { type Item, isCreation, meant, type Status } from "../record/item.js";
+import { type Item, isCreation, isEntrance, meant, type Status } from "../record/item.js";
 import { epochOf, mayNameEpoch } from "../record/kinds.js";
 import { isSameContent } from "../record/rules.js";
 import { never } from "../timing.js";
@@ -29,8 +29,7 @@ export async function sign(parts: ReadingParts, item: Item, deadline: number, br
   const isReplaced = (signer.kind === "Certified" ? signer.value.number : 0) < parts.user.key.keys.number;
   if (isReplaced && item.landings.length > 0 && (content.kind === "Invite" || content.kind === "Offer"))
     return record.change(item, { status: { kind: "Lost" }, isMoot: true });
-  const fitted =
-    overtaking(parts, item) ?? (await fit(parts, item.stream, { ...item.addressed.entry, deadline, content }));
+  const fitted = overtaking(parts, item) ?? (await fit(parts, item, { ...item.addressed.entry, deadline, content }));
   // A loss has just set the heads aside. With none, no search could show that it has not landed.
   if (breaks !== parts.requester.breaks) return;
   if ("kind" in fitted)
@@ -65,8 +64,8 @@ function signed({ user: { key }, directory: { group } }: ReadingParts, to: Hash,
 }
 
 /** The entry to sign, or what has become of a write that has none. */
-async function fit(parts: ReadingParts, stream: Hash, entry: Entry): Promise<Entry | Status> {
-  const { requester, reader } = parts;
+async function fit(parts: ReadingParts, item: Item, entry: Entry): Promise<Entry | Status> {
+  const [{ requester, reader }, { stream }] = [parts, item];
   const [{ chain, record }, numbering] = [requester, requester.losses.numbering(stream)];
   // An older numbering knows nothing of the latest positions.
   const hasHoles = chain !== null && !numbering.isPlain && numbering.base === firstPosition(chain.current);
@@ -82,7 +81,8 @@ async function fit(parts: ReadingParts, stream: Hash, entry: Entry): Promise<Ent
     const told = await requester.turnFor(stream, content);
     if (typeof told === "string") return { kind: "Refused", refusal: told };
     // Whoever is out of a stream cannot read whether their join is there, but its turn is over.
-    if (["Join", "Accept"].includes(content.kind) && told > (entry.annex.turn ?? -1)) return { kind: "Lost" };
+    const mayBeThere = item.unanswered !== null || requester.fates.of(item) !== "Lost";
+    if (isEntrance(item) && mayBeThere && told > (entry.annex.turn ?? -1)) return { kind: "Lost" };
     turn = told;
   } else if (content.kind === "Create" && stream !== parts.directory.group) {
     turn = chain?.current.number ?? null;

@@ -1,18 +1,29 @@
 // One group's counts. Each header says how many messages its stream has had, so a count is the difference between the
 // head's and that at the marker.
 
-import { isChannel } from "../../rules/channels.js";
+import { channelPolicy, isChannel } from "../../rules/channels.js";
 import { countLessPurges } from "../../rules/counts.js";
 import { type Marker, mergeMarkers } from "../../rules/markers.js";
 import type { StreamState, StreamView } from "../../verify/snapshot.js";
 import type { Position } from "../../wire/numbers.js";
 import type { Channel, Hash, Key } from "../../wire/state.js";
 import { listChannels } from "../channels.js";
+import { positionAt } from "../dated.js";
 import { Refused } from "../errors.js";
 import type { Group } from "../group.js";
 import { larger, smaller } from "../progress.js";
 import { pause, within } from "../timing.js";
-import { firstUnread, lastOwn, markerNames, marking, messagesBefore, nextOf, ofOthers, unreadRange } from "./rules.js";
+import {
+  firstUnread,
+  lastOwn,
+  markerNames,
+  marking,
+  messagesBefore,
+  nextOf,
+  ofOthers,
+  unreadRange,
+  unreadSince,
+} from "./rules.js";
 
 /** How often a user who is out of a group asks whether another device has joined it. Outsiders have no tail. */
 const RETURN_PERIOD_MS = 60_000;
@@ -38,6 +49,8 @@ interface Tally {
   state: StreamState;
   /** A first unread position, and the messages before it. */
   base: readonly [bigint, bigint] | undefined;
+  /** A time, and the first position from then on. */
+  dated?: readonly [number, Position] | undefined;
   /** The user's unread messages from other devices, and the position up to which they were looked for. */
   elsewhere: { own: readonly Own[]; end: Position };
 }
@@ -130,6 +143,7 @@ export class Counter {
             base: undefined,
             elsewhere: { own: [], end: 0n },
             ...this.streams.get(stream),
+            ...(view.numbering.base !== this.streams.get(stream)?.view.numbering.base && { dated: undefined }),
             view,
             state: view.state,
           });
@@ -192,7 +206,7 @@ export class Counter {
     const names = markerNames(stream, numbering);
     const shared = board.held().filter((it) => names.includes(it.stream) && it.next > nextOf(group.markers, it.stream));
     if (shared.length > 0) group.markers = mergeMarkers(group.markers, shared);
-    const [marked, ownEnd] = [firstUnread(group.markers, stream, numbering), nextOf(group.markers, lastOwn(stream))];
+    const [marked, ownEnd] = [await this.firstUnread(tally), nextOf(group.markers, lastOwn(stream))];
     const { start, end } = unreadRange(numbering, marked, admitted, tip.tree.size);
     const total = countLessPurges(tip.messages);
     const known = start >= end ? total : tally.base?.[0] === start ? tally.base[1] : null;
@@ -217,6 +231,22 @@ export class Counter {
     const { name } = this.channels.rows.get(stream) ?? settings;
     const offers = stream === group.id ? this.offers : 0;
     if (this.streams.has(stream)) board.tell({ group: group.id, stream, name, count, offers, loss: this.loss });
+  }
+
+  /** By the user's markers, and in a channel that shows its whole past also by the time of their join. */
+  private async firstUnread(tally: Tally): Promise<Position> {
+    const [{ markers, id }, { head, numbering }] = [this.group, tally.state];
+    const [names, next] = [markerNames(head.stream, numbering), firstUnread(markers, head.stream, numbering)];
+    const time = markers.find((it) => it.next === next && names.includes(it.stream))?.time ?? 0;
+    const joinedAt = channelPolicy(head.stream) === "Full" ? (this.streams.get(id)?.view.member.joined_at ?? 0) : 0;
+    const at = async (from: number) => {
+      if (tally.dated?.[0] !== from)
+        tally.dated = [from, await positionAt(tally.view, from, (window) => this.copy.read(head.stream, window))];
+      return tally.dated[1];
+    };
+    if (time < joinedAt) return larger(next, await at(joinedAt));
+    const since = unreadSince({ next, time }, numbering);
+    return since === null ? next : smaller(next, await at(since));
   }
 
   /** Headers do not show whose they are. So a marker follows the user's last, and up to there they are read. */

@@ -51,6 +51,14 @@ export function firstUnread(markers: readonly Marker[], stream: Hash, numbering:
   return numbers.map((it) => nextOf(markers, alias(stream, it + 2))).reduce(larger, 0n) || furthest;
 }
 
+/**
+ * The time from which a stream's commits are unread although they lie before `marker`, if there may be any. A server that
+ * has gone back draws another jump, which may land below the marker of a commit that it has lost.
+ */
+export function unreadSince({ next, time }: Pick<Marker, "next" | "time">, numbering: Numbering): number | null {
+  return time > 0 && numbering.jumps.length > 0 && !numbering.has(next - 1n) ? time + 1 : null;
+}
+
 /** The positions from the marker on, and after the user's admission at the index `joined`. */
 export function unreadRange(numbering: Numbering, marker: Position, joined: bigint, size: bigint): Range {
   return { start: numbering.position(larger(numbering.index(marker), joined + 1n)), end: numbering.position(size) };

@@ -96,6 +96,8 @@ export const isWaiting = ({ status }: Item): boolean => status.kind === "Waiting
 export const deadlineOf = ({ addressed }: Item): number => addressed?.entry.deadline ?? UNSIGNED;
 export const isSigned = (item: Item): boolean => deadlineOf(item) !== UNSIGNED;
 export const isCreation = (item: Item): boolean => meant(item)?.kind === "Create";
+/** Also once its content is forgotten. */
+export const mayBeCreation = (item: Item): boolean => isCreation(item) || (!meant(item) && item.kind === "Other");
 
 /** What the user meant, for as long as it is kept. */
 export function meant({ addressed, intent }: Item): Content | null {
@@ -127,6 +129,10 @@ export function unsigned({ addressed }: Item): Change {
     unanswered: null,
     addressed: isDone ? addressed : { ...addressed, entry: { ...addressed.entry, deadline: UNSIGNED } },
   };
+}
+
+export function isEntrance(item: Item): boolean {
+  return ["Join", "Accept"].includes(meant(item)?.kind ?? "");
 }
 
 /** A join loses only its name. */

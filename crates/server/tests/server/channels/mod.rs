@@ -1,8 +1,11 @@
 //! Channels: who writes and reads them, and what they outlast.
 
 mod bots;
+mod counts;
 mod lasting;
 mod lies;
+mod outboxes;
+mod processes;
 mod reading;
 mod rights;
 

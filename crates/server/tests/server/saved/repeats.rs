@@ -476,3 +476,20 @@ fn a_leave_overtakes_nothing_in_the_outbox() {
         assert_eq!(said(&scene, stream).await.len(), 6);
     });
 }
+
+#[test]
+fn a_lost_return_is_repeated_although_a_later_name_has_taken_its_turn() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let user = scene.member().await;
+        let away_and_back = async {
+            user.group.leave(scene.stream).await.unwrap();
+            scene.join(&user).await;
+            user.group.send_text(scene.stream, "back").await.unwrap();
+        };
+        scene.losing(away_and_back).await;
+        user.group.set_name("Robert").await.unwrap();
+        repeat_all(&user.group).await.unwrap();
+        assert_eq!(texts(&history(&user.group, scene.stream).await), ["back"]);
+    });
+}

@@ -195,3 +195,20 @@ fn each_write_lands_once_and_the_last_decision_stands_through_any_crashes_and_lo
         });
     }
 }
+
+#[test]
+fn one_authors_quota_fails_no_other_entry_of_a_writer() {
+    run(async {
+        let mut config = config("first", 3);
+        config.quotas.bytes = 1 << 20;
+        let scene = Scene::configured(1, config, Policy::Full).await;
+        let (long, other) = ("x".repeat(30 << 10), scene.member().await);
+        while scene.owner.send_text(scene.stream, &long).await.is_ok() {}
+        let over = scene.owner.sign(scene.stream, text(&long)).await.unwrap();
+        let within = other.group.sign(scene.stream, text("first")).await.unwrap();
+        let writer = guildhall_client::Writer::new(scene.owner.clone());
+        let (over, within) = futures::join!(writer.commit(over), writer.commit(within));
+        assert!(over.is_err());
+        within.unwrap();
+    });
+}

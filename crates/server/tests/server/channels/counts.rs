@@ -1,0 +1,62 @@
+//! What an inbox counts in channels.
+
+use guildhall_client::{Group, Inbox};
+use guildhall_protocol::{Policy, StreamId};
+
+use crate::harness::*;
+
+/// The last count of `stream` once the inbox is quiet.
+async fn count(inbox: &Inbox, stream: StreamId) -> Option<u64> {
+    let mut last = None;
+    while let Ok(unread) = timeout(seconds(10), inbox.next()).await {
+        last = if unread.stream == stream { unread.count } else { last };
+    }
+    last
+}
+
+fn inbox(group: &Group) -> Inbox {
+    group.client().inbox(std::slice::from_ref(group))
+}
+
+#[test]
+fn a_newly_followed_channel_is_counted_at_once_and_from_the_join() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let channel = scene.channel(Policy::Full).await;
+        scene.repeat(channel, "before the join", 100).await;
+        sleep(seconds(2)).await;
+        let group = scene.member().await.group;
+        scene.repeat(channel, "after it", 3).await;
+        let inbox = inbox(&group);
+        assert_eq!(count(&inbox, channel).await, None);
+        group.follow(channel).unwrap();
+        assert_eq!(count(&inbox, channel).await, Some(3));
+    });
+}
+
+/// In about half of the seeds the second jump lands below the marker.
+#[test]
+fn what_is_written_after_a_rollback_is_unread_wherever_its_jump_lands() {
+    for seed in 0..8 {
+        run(async move {
+            let scene = Scene::seeded(seed, Policy::Full).await;
+            let (group, site) = (scene.member().await.group, &scene.first);
+            let channel = scene.channel(Policy::Full).await;
+            group.follow(channel).unwrap();
+            site.settle().await;
+            let disks = site.back_up();
+            site.restore(&disks).await;
+            scene.post(channel, "lost").await;
+            let read = history(&group, channel).await;
+            inbox(&group).mark_read(group.id(), read.last().unwrap());
+            sleep(seconds(2)).await;
+            site.restore(&disks).await;
+            let writer = scene.member().await;
+            for _ in 0..3 {
+                writer.group.send_text(channel, "unseen").await.unwrap();
+            }
+            scene.losing(async {}).await;
+            assert_eq!(count(&inbox(&group), channel).await, Some(3), "seed {seed}");
+        });
+    }
+}
