@@ -22,7 +22,7 @@ async def main() -> None:
                 await outbox.add(f"{it.entry_id} {user}", circle, Content.OFFER(user))
         elif it.text == "!won" and it.stream != lobby and not is_channel(it.stream):
             winner = await group.member(lobby, it.author)
-            creation = (await group.page(it.stream, Span(start=0, end=1), 1)).commits
+            creation = (await group.page(it.stream, Span(start=0, end=2**53), 1)).commits
             if winner and creation:
                 result = f"{winner.name} has won"
                 await outbox.add_text(f"{creation[0].entry_id} result", lobby, result)

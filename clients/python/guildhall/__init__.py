@@ -1,9 +1,13 @@
 """Joins, reads and writes Guildhall groups, and gives only what the Rust client has verified."""
 
+import atexit
 from collections.abc import AsyncIterator
 from typing import Protocol, TypeVar
 
 from guildhall._native import *  # noqa: F403
+from guildhall._native import shut_down
+
+atexit.register(shut_down)
 
 _Item = TypeVar("_Item", covariant=True)
 

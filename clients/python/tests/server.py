@@ -36,7 +36,7 @@ class Server:
 
 
 @contextmanager
-def server(push: tuple[str, Path] | None = None) -> Iterator[Server]:
+def server(push: tuple[str, Path] | None = None, first_port: int = 7400) -> Iterator[Server]:
     """`push` is a push service's host, and its certificate."""
     # An address of its own, so that no other test takes a port between its choice and its use.
     host = f"127.83.{os.getpid() >> 8 & 255}.{os.getpid() & 255}"
@@ -44,7 +44,7 @@ def server(push: tuple[str, Path] | None = None) -> Iterator[Server]:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory())) / "ember"
         with socket.create_server(("127.0.0.1", 0)) as probe:
             operator_port = str(probe.getsockname()[1])
-        addresses = ",".join(f"{host}:{port}" for port in (7400, 7401, 7402))
+        addresses = ",".join(f"{host}:{port}" for port in range(first_port, first_port + 3))
         open_to_all = ("--registrations", "anyone", "--groups", "anyone")
         place = ("--replicas", addresses, "--operator-port", operator_port)
         run("server", "init", directory, "--name", "ember", *place, *open_to_all)

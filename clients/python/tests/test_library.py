@@ -134,6 +134,70 @@ class Library(unittest.IsolatedAsyncioTestCase):
                 subprocess.run(restore, input=keys.phrase(), text=True, check=True)
                 listed = run("--profile", profile, "--json", "group", "list")
 
+    async def test_keys_that_are_stored_after_a_registration_name_no_other_home(self) -> None:
+        keys = Keys.generate()
+        await Client(keys, "Cy", home=self.server.hint).register("cy")
+        thief = Client(Keys.from_text(keys.to_text()), "Cy")
+        with tempfile.TemporaryDirectory() as profile:
+            for words in (["restore", self.server.hint], ["replace"]):
+                command = [PROGRAM, "--profile", profile, "key", *words]
+                subprocess.run(command, input=keys.phrase(), text=True, check=True)
+        with server(first_port=7410) as other:
+            owner = Client(Keys.generate(), "Olga")
+            link = await (await owner.found(other.hint, "Far", History.FULL, memory())).invite()
+            with self.assertRaises(GuildhallError):
+                await thief.join(link, memory(), CHAT)
+
+    async def test_a_failed_join_stores_nothing(self) -> None:
+        (hall, link), storage, client = await self.found(), memory(), Client(Keys.generate(), "Di")
+        await hall.revoke(link)
+        with self.assertRaises(GuildhallError.Refused):
+            await client.join(link, storage, CHAT)
+        self.assertIsNone(await client.load(storage))
+
+    async def test_a_confirmed_text_and_an_unfollow_are_saved_without_another_event(self) -> None:
+        (hall, link), storage, client = await self.found(), memory(), Client(Keys.generate(), "Ed")
+        channel = await hall.create_channel("news", History.FULL)
+        session = await client.join(link, storage, CHAT)
+        session.follow(channel)
+        await post(hall, "in the channel", stream=channel)
+        await texts_of(session, 1)
+        session.unfollow(channel)
+        await session.stop()
+        await session.group().persist()
+        await post(hall, "one", "two")
+        for expected in ("one", "two"):
+            group = await client.load(storage)
+            assert group is not None
+            self.assertEqual([it.id for it in await group.streams()], [hall.id()])
+            texts = await group.texts()
+            text = await texts.next()
+            self.assertEqual(text and text.text, expected)
+            await texts.confirm()
+            await group.persist()
+            await texts.stop()
+            await group.repeat_lost("00" * 32)
+
+    async def test_stores_that_block_hold_up_no_other_group(self) -> None:
+        (hall, _), client = await self.found(), Client(Keys.generate(), "Flo")
+        stores = [Database() for _ in range(4)]
+        for store in stores:
+            store.lock.acquire()
+        loads = [asyncio.create_task(client.load(Storage.custom(it))) for it in stores]
+        await asyncio.sleep(0.2)
+        await hall.streams()
+        for store in stores:
+            store.lock.release()
+        self.assertEqual(await asyncio.gather(*loads), [None] * 4)
+
+    async def test_a_program_ends_cleanly_and_its_forked_worker_fails_at_once(self) -> None:
+        _, link = await self.found()
+        for _ in range(3):
+            ended = subprocess.run(
+                [sys.executable, HERE / "short_program.py", link], capture_output=True, text=True
+            )
+            self.assertEqual((ended.returncode, ended.stdout), (0, "forked\n"), ended.stderr)
+
     async def test_a_reader_resumes_from_what_was_confirmed_and_persisted(self) -> None:
         hall, link = await self.found()
         await post(hall, "one", "zwei é\0")

@@ -36,8 +36,8 @@ pub enum GuildhallError {
     #[error(transparent)]
     Storage(Error),
     /// Anything else, such as an operator's policy.
-    #[error(transparent)]
-    Failed(Error),
+    #[error("{0}")]
+    Failed(String),
 }
 
 impl From<Error> for GuildhallError {
@@ -50,7 +50,7 @@ impl From<Error> for GuildhallError {
             Error::NotSent(_) => Self::NotSent,
             Error::Lied { .. } | Error::Forked(_) | Error::Disputed { .. } => Self::Lied,
             Error::Storage(_) => Self::Storage,
-            _ => Self::Failed,
+            _ => return Self::Failed(error.to_string()),
         };
         kind(error)
     }

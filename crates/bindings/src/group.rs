@@ -11,7 +11,7 @@ use crate::commits::{Commit, Content, Member, Span, StreamState, commits};
 use crate::door::link_of;
 use crate::error::{Result, invalid, parse};
 use crate::outbox::Outbox;
-use crate::runtime::{RUNTIME, run};
+use crate::runtime::{enter, run};
 use crate::session::{Session, Texts, View};
 
 /// What one user has verified of one group.
@@ -92,12 +92,14 @@ impl Group {
     where
         Work: Future<Output = std::result::Result<T, Error>> + Send + 'static,
     {
-        Ok(run(work(self.0.clone())).await?)
+        Ok(run(work(self.0.clone())).await??)
     }
 
-    fn find_lost(&self, entry_id: &str) -> Result<client::Lost> {
-        let found = self.0.lost().into_iter().find(|it| LostWrite::from(it).entry_id == entry_id);
-        found.ok_or_else(|| invalid("lost write", "it has been repeated or dismissed"))
+    /// Nothing if it has been repeated or dismissed, as the library does by itself with a purge.
+    fn find_lost(&self, entry_id: &str) -> Result<Option<client::Lost>> {
+        let id: guildhall_protocol::Hash = parse("entry id", entry_id)?;
+        let is_it = |it: &client::Lost| LostWrite::from(it).entry_id == id.to_string();
+        Ok(self.0.lost().into_iter().find(is_it))
     }
 }
 
@@ -147,7 +149,7 @@ impl Group {
             let page = pages.next().await?.unwrap_or_default();
             Ok(Page { commits: commits(&page), left: pages.left().into() })
         })
-        .await
+        .await?
     }
 
     /// A user's row in a stream, if they are in it.
@@ -273,9 +275,9 @@ impl Group {
     }
 
     /// Where messages and most other writes go.
-    pub fn outbox(&self) -> Arc<Outbox> {
-        let _inside = RUNTIME.enter();
-        Outbox::new(self.0.outbox())
+    pub fn outbox(&self) -> Result<Arc<Outbox>> {
+        let _inside = enter()?;
+        Ok(Outbox::new(self.0.outbox()))
     }
 
     /// Those of the user's writes that a declared loss has taken. `repeat_lost` or `dismiss_lost` each.
@@ -283,14 +285,15 @@ impl Group {
         self.0.lost().iter().map(Into::into).collect()
     }
 
+    /// It does nothing for a write that is no longer listed.
     pub async fn repeat_lost(&self, entry_id: &str) -> Result<()> {
-        let lost = self.find_lost(entry_id)?;
+        let Some(lost) = self.find_lost(entry_id)? else { return Ok(()) };
         self.call(|group| async move { group.repeat(&lost).await.map(drop) }).await
     }
 
     pub fn dismiss_lost(&self, entry_id: &str) -> Result<()> {
-        let _inside = RUNTIME.enter();
-        self.find_lost(entry_id).map(|lost| self.0.dismiss(&lost))
+        let _inside = enter()?;
+        self.find_lost(entry_id).map(|lost| lost.iter().for_each(|it| self.0.dismiss(it)))
     }
 
     /// Saves how far events are confirmed, merged with whatever other processes have saved.

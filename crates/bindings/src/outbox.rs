@@ -75,7 +75,7 @@ impl Outbox {
     /// Returns once it is stored, which needs no server. One of the last 1,024 ids adds nothing.
     pub async fn add(&self, id: String, stream: &str, content: Content) -> Result<()> {
         let (outbox, stream, content) = (self.0.clone(), stream_id(stream)?, content.try_into()?);
-        Ok(run(async move { outbox.add(&id, stream, content).await }).await?)
+        Ok(run(async move { outbox.add(&id, stream, content).await }).await??)
     }
 
     pub async fn add_text(&self, id: String, stream: &str, text: String) -> Result<()> {
@@ -91,14 +91,14 @@ impl Outbox {
     ) -> Result<String> {
         let outbox = self.0.clone();
         Ok(run(async move { outbox.create_circle(&id, &name, history.into()).await })
-            .await?
+            .await??
             .to_string())
     }
 
     /// Waits until the item is sent, through any outage, or fails as `NotSent`.
     pub async fn landed(&self, id: String) -> Result<Item> {
         let outbox = self.0.clone();
-        Ok(run(async move { outbox.landed(&id).await }).await?.into())
+        Ok(run(async move { outbox.landed(&id).await }).await??.into())
     }
 
     /// All but the discarded ones, oldest first.
@@ -109,12 +109,12 @@ impl Outbox {
     /// Has a failed item wait again.
     pub async fn retry(&self, id: String) -> Result<()> {
         let outbox = self.0.clone();
-        Ok(run(async move { outbox.retry(&id).await }).await?)
+        Ok(run(async move { outbox.retry(&id).await }).await??)
     }
 
     /// Stops sending an item. If it has left already, it may land for two minutes more.
     pub async fn discard(&self, id: String) -> Result<()> {
         let outbox = self.0.clone();
-        Ok(run(async move { outbox.discard(&id).await }).await?)
+        Ok(run(async move { outbox.discard(&id).await }).await??)
     }
 }

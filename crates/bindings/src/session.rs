@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 use crate::commits::{Commit, Span, StreamState, commits};
 use crate::error::Result;
 use crate::group::{Group, stream_id};
-use crate::runtime::run;
+use crate::runtime::{enter, run};
 
 /// Which commits a session delivers as they are made.
 #[derive(uniffi::Enum)]
@@ -172,13 +172,13 @@ impl Session {
     /// The first event that is not confirmed, or nothing once the session has ended. After an error,
     /// calling again tries again with no gap.
     pub async fn next(self: Arc<Self>) -> Result<Option<Event>> {
-        run(async move { self.feed.next(take).await }).await
+        run(async move { self.feed.next(take).await }).await?
     }
 
     /// Notes that the event is handled. From the group's next `persist` on, no later run repeats it.
     pub async fn confirm(&self) {
         if let (Some(Source(session, _)), given @ Some(_)) = &mut *self.feed.state.lock().await {
-            let _inside = crate::runtime::RUNTIME.enter();
+            let _inside = enter();
             *given = None;
             session.confirm();
         }
@@ -200,12 +200,16 @@ impl Session {
     }
 
     pub fn unfollow(&self, channel: &str) -> Result<()> {
-        stream_id(channel).map(|channel| self.change(move |session| session.unfollow(channel)))
+        let channel = stream_id(channel)?;
+        // So that a `persist` before the next event has it.
+        self.group.0.unfollow(channel);
+        self.change(move |session| session.unfollow(channel));
+        Ok(())
     }
 
     /// Closes the tail, and ends any `next` that waits.
     pub async fn stop(self: Arc<Self>) {
-        run(async move { self.feed.stop().await }).await;
+        let _ = run(async move { self.feed.stop().await }).await;
     }
 }
 
@@ -244,16 +248,19 @@ impl Texts {
     /// The first message that is not confirmed, or nothing once the user is out of the group.
     pub async fn next(self: Arc<Self>) -> Result<Option<TextMessage>> {
         let take = async |texts: &mut client::Texts| Ok(texts.next().await?.map(Into::into));
-        run(async move { self.0.next(take).await }).await
+        run(async move { self.0.next(take).await }).await?
     }
 
-    /// Notes that the message is handled.
+    /// Notes that the message is handled. From the group's next `persist` on, no later run repeats it.
     pub async fn confirm(&self) {
-        self.0.state.lock().await.1 = None;
+        if let (Some(texts), given @ Some(_)) = &mut *self.0.state.lock().await {
+            *given = None;
+            texts.confirm();
+        }
     }
 
     /// Closes the tail, and ends any `next` that waits.
     pub async fn stop(self: Arc<Self>) {
-        run(async move { self.0.stop().await }).await;
+        let _ = run(async move { self.0.stop().await }).await;
     }
 }

@@ -23,7 +23,7 @@ impl Client {
     /// The key under which the device subscribes at its push service.
     pub async fn push_key(&self) -> Result<Vec<u8>> {
         let client = self.0.clone();
-        Ok(run(async move { client.push_key().await }).await?.into())
+        Ok(run(async move { client.push_key().await }).await??.into())
     }
 
     /// Has the home send one empty push to `endpoint` at the first news. Once woken, call this again,
@@ -34,7 +34,7 @@ impl Client {
             let watches = futures::future::try_join_all(watches.iter().map(Watch::begin)).await?;
             Ok(client.wake_for(&endpoint, watches).await?)
         })
-        .await
+        .await?
     }
 }
 

@@ -11,6 +11,17 @@ fn storage(error: impl ToString) -> Error {
     Error::Storage(error.to_string())
 }
 
+/// Does `work` on a thread for blocking work, if `store` needs one.
+async fn aside<T: Send + 'static>(
+    store: &dyn Store,
+    work: impl FnOnce() -> Result<T, Error> + Send + 'static,
+) -> Result<T, Error> {
+    match store.blocks() {
+        true => tokio::task::spawn_blocking(work).await.map_err(storage)?,
+        false => work(),
+    }
+}
+
 impl Client {
     /// The group that `store` has, or else the one that `fresh` founds or joins. It is kept there from
     /// now on, and whatever waits in its outbox is sent.
@@ -19,13 +30,16 @@ impl Client {
         store: impl Store,
         fresh: impl Future<Output = Result<Group, Error>>,
     ) -> Result<Group, Error> {
-        if let Some(state) = store.read().map_err(storage)? {
-            let group = self.restore_from(store, state);
+        let store: Arc<dyn Store> = Arc::new(store);
+        let reading = store.clone();
+        if let Some(state) = aside(&*store, move || reading.read().map_err(storage)).await? {
+            let group = self.restore(state);
+            group.keep(store, Some(group.state()));
             group.outbox();
             return Ok(group);
         }
         let group = fresh.await?;
-        group.keep_in(store);
+        group.keep(store, None);
         group.persist_aside().await.map(|()| group)
     }
 
@@ -113,10 +127,7 @@ impl Group {
                 state
             })
         };
-        match kept.store.blocks() {
-            true => tokio::task::spawn_blocking(persist).await.map_err(storage)?,
-            false => persist(),
-        }
+        aside(&*kept.store, persist).await
     }
 
     /// Stores where a group that had never been read begins. Or a run that is killed now would leave

@@ -96,6 +96,14 @@ impl Texts {
         }
     }
 
+    /// Has the last text count as delivered now, for an application that may persist and stop before it
+    /// asks for the next.
+    pub fn confirm(&mut self) {
+        if let Some(left) = &self.left {
+            self.session.confirm_before(left.front().map_or(u64::MAX, |next| next.position));
+        }
+    }
+
     async fn take(&mut self) -> Result<Option<Event>, Error> {
         match self.tend_channels().await {
             // The user is out of the group, which the session will tell.

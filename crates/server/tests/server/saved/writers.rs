@@ -2,7 +2,7 @@
 //! repeated losses, against a list of what each user was told.
 
 use guildhall_client::{Error, Group, Options, Status, Text, Unretractable, View};
-use guildhall_protocol::{Content, PublicKey, Refusal};
+use guildhall_protocol::{Content, Policy, PublicKey, Refusal};
 use guildhall_testhost::{Image, World};
 
 use super::losses::{back_up, witnessed};
