@@ -186,3 +186,39 @@ test("retracting all in the group covers its channels", { timeout: 120_000 }, as
   assert.equal(await retractAll(group, group.id), 3, "two messages and a name");
   assert.deepEqual(await texts(moe, news), ["hers"]);
 });
+
+test("a channel that is followed while a session opens is in it", { timeout: 120_000 }, async () => {
+  const { link, moe } = await moderated("Racing");
+  const [news, { group }] = [await createChannel(moe, "news", "Full"), await join(link, "bob")];
+  await moe.sendText(news, "early");
+  const opening = group.resume();
+  group.followChannel(news);
+  const session = await opening;
+  await until(session, has("early"));
+  session.close();
+});
+
+test("an inbox counts a newly followed channel at once, and from the join", { timeout: 120_000 }, async (context) => {
+  const { link, moe } = await moderated("Counted");
+  const news = await createChannel(moe, "news", "Full");
+  await post(moe, news, "before the join", 5);
+  const timeOf = async (stream: Hash) => (await moe.read(stream, NEWEST)).page[0]?.header.time ?? assert.fail();
+  for (const time = await timeOf(news); (await timeOf(moe.id)) <= time; await setTimeout(200))
+    await moe.sendText(moe.id, "wait");
+  const { client, group } = await join(link, "bob");
+  await post(moe, news, "after it", 3);
+  const inbox = client.inbox([group]);
+  context.after(() => inbox.close());
+  for await (const { stream, count } of inbox) {
+    if (stream === news) return assert.equal(count, 3);
+    group.followChannel(news);
+  }
+  assert.fail("the inbox has ended");
+});
+
+test("no circle is said to be made under the id of a message", { timeout: 120_000 }, async (context) => {
+  const { outbox, id } = (await moderated("Reused")).moe;
+  context.after(() => outbox.close());
+  await outbox.addText("id", id, "public");
+  await assert.rejects(outbox.createCircle("id", "private"), RangeError);
+});

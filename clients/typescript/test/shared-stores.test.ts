@@ -4,7 +4,18 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, test } from "node:test";
 import { Losses } from "../src/client/losses.js";
-import { Client, createChannel, type Group, type Hash, SecretKey, type Text, textOf } from "../src/index.js";
+import {
+  Client,
+  createChannel,
+  type Group,
+  type Hash,
+  listChannels,
+  parseLink,
+  retractAll,
+  SecretKey,
+  type Text,
+  textOf,
+} from "../src/index.js";
 import type { Chain } from "../src/verify/chain.js";
 import { ZERO } from "../src/wire/state.js";
 import { device, joining, repeatAll, said } from "./devices.js";
@@ -137,6 +148,23 @@ test("a bot reads a channel that was lost and made again", limit, async (context
   await repeatAll(moe);
   await moe.sendText(news, "again");
   assert.equal(await again, "again");
+});
+
+test("retracting all drops a text whose channel is lost, and a lost return is repeated", limit, async (context) => {
+  const { link, moe, backUp } = await scene();
+  const { client, start } = await device(context, joining(link));
+  const [group, restore] = [await start(), await backUp()];
+  await group.leave(group.id);
+  (await group.join(parseLink(link))).close();
+  await group.sendText(await createChannel(moe, "news", "Full"), "regretted");
+  await restore();
+  await retractAll(group, group.id);
+  await group.setName("Robert");
+  await repeatAll(moe);
+  await repeatAll(group);
+  const [news] = (await listChannels(moe)).keys();
+  assert.deepEqual(await said(group, news), []);
+  assert.ok(await moe.member(moe.id, client.keyring.public));
 });
 
 test("a stored head is placed by the jumps that were stored with it", () => {

@@ -161,9 +161,17 @@ export class Group extends OwnerCalls {
     heir.parts.keeper.store = this.parts.keeper.store;
   }
 
-  /** @internal Has none of the user's lost messages and names in `stream` be sent again. */
+  /** @internal Has none of the user's lost messages and names in `stream` be sent again. The group-wide one stands for every channel too. */
   withdrawTexts(stream: Hash): void {
-    withdrawTexts(this.parts.requester.record, stream);
+    const { record } = this.parts.requester;
+    const channels =
+      stream === this.id
+        ? record
+            .all()
+            .map((it) => it.stream)
+            .filter(isChannel)
+        : [];
+    for (const each of new Set([stream, ...channels])) withdrawTexts(record, each);
   }
 
   /** Merges what is in the store, and puts `save()` in its place. Calls that overlap share a write. */
@@ -517,6 +525,11 @@ export class Group extends OwnerCalls {
 
   private async follow(view: View, joins: readonly Addressed[]): Promise<Session> {
     const [follower, { keeper }] = [new Follower(this.parts, view), this.parts];
+    // Until there is a session, a change of channels would only abort the call.
+    const [{ renew }, asked] = [this.parts, { isRenewal: false }];
+    this.parts.renew = () => {
+      asked.isRenewal = true;
+    };
     const open = async (sent: readonly Addressed[]) => {
       const opened = await follower.open(sent);
       noteJoins(this.parts.requester.record, opened.value.chain, sent, opened.value.answer);
@@ -547,6 +560,8 @@ export class Group extends OwnerCalls {
         throw sent[0] && refusals[0] ? errorForEntry(sent[0], refusals[0]) : new Refused("NoAccess");
       await keepKeys(this.parts, opened.value.answer);
       const session = follower.session(opened);
+      Object.assign(this.parts, { renew });
+      if (asked.isRenewal) renew?.();
       // Or a run that is killed now would leave the next to start at its own first screen.
       if (keeper.store && !this.parts.cursors.saved("released").isResumed) await keeper.persist();
       return session;

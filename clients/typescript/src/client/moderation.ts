@@ -141,7 +141,6 @@ export async function retractAll(group: Group, stream: Hash): Promise<number> {
 }
 
 async function retractIn(group: Group, stream: Hash): Promise<number> {
-  group.withdrawTexts(stream);
   const [{ state, numbering }, retractions] = [await group.read(stream, NO_SLOTS), [] as Content[]];
   for (let from = 0n; from <= state.head.position; from += BigInt(LIMITS.ownSlots))
     for (const [index, salt_hash] of await group.own(stream, from))

@@ -206,8 +206,9 @@ export class Requester {
    * The user's turn, or the refusal that `content` meets at any. A guess could come true later, and the entry then land
    * after its call had failed.
    */
-  async turnFor(stream: Hash, content: Content): Promise<number | Refusal> {
-    const { statement } = await this.verdictsOn([this.signEntry(stream, content, NO_TURN)], { signal: never() }, false);
+  async turnFor(stream: Hash, content: Content, terms: JoinTerms = {}): Promise<number | Refusal> {
+    const question = this.signEntry(stream, content, NO_TURN, undefined, terms);
+    const { statement } = await this.verdictsOn([question], { signal: never() }, false);
     const [verdict] = knownVerdicts(statement);
     return toldTurn(verdict) ?? (verdict?.kind === "Refused" ? refusalOf(verdict.value) : NO_TURN);
   }

@@ -6,6 +6,7 @@ use guildhall_protocol::{Addressed, Content, Entry, Refusal, Time, Window};
 
 use super::Courier;
 use crate::Error;
+use crate::ask::LIFETIME_S;
 use crate::record::kinds::{author_hash, may_name_epoch};
 use crate::record::rules::Fate;
 use crate::record::{Outgoing, Status};
@@ -20,7 +21,7 @@ impl Courier<'_> {
         let (Some(old), Some(content)) = (&item.addressed, item.meant()) else { return Ok(()) };
         let (group, mut stream) = (self.group, item.stream);
         // It ended with the key that made it.
-        if matches!(content, Content::Invite { .. } | Content::Offer { .. })
+        if self.ends_with_key(content)
             && !item.landings.is_empty()
             && old.entry.keys().number < group.client().keyring().keys().number
         {
@@ -56,6 +57,18 @@ impl Courier<'_> {
             it.addressed = Some(Addressed { stream, entry });
         });
         Ok(())
+    }
+
+    /// An offer does, and an invite that the user has not had outlast them.
+    fn ends_with_key(&self, content: &Content) -> bool {
+        let Content::Invite { key: own, .. } = content else {
+            return matches!(content, Content::Offer { .. });
+        };
+        let is_lasting = |item: &Arc<Outgoing>| match item.meant()? {
+            Content::KeepInvite { key, is_lasting } if key == own => Some(*is_lasting),
+            _ => None,
+        };
+        self.group.writes().record.all().iter().rev().find_map(is_lasting) != Some(true)
     }
 
     /// The entry to sign, or what has become of a write that has none.
@@ -95,19 +108,27 @@ impl Courier<'_> {
             content if content.takes_turn() => {
                 let fate = group.with_record(|_, sight| sight.fate(item).map(|it| it.0));
                 let may_be_there = item.unanswered.is_some() || fate != Some(Fate::Lost);
-                return Ok(match group.ask_turn(stream, content.clone(), entry.deadline).await? {
-                    // Whoever is out of a stream cannot read whether their join is there, but its turn is over.
-                    Ok(turn)
-                        if item.is_entrance() && may_be_there && Some(turn) > entry.annex.turn =>
-                    {
-                        Err(Status::Lost)
-                    }
-                    Ok(turn) => {
-                        entry.annex.turn = Some(turn);
-                        Ok(entry)
-                    }
-                    Err(refusal) => Err(Status::Refused(refusal)),
-                });
+                // A join ends no later than its pass. One that is over is refused for that.
+                let (pass, now) = (entry.annex.pass, entry.deadline.saturating_sub(LIFETIME_S));
+                entry.deadline =
+                    entry.deadline.min(pass.filter(|it| *it > now).unwrap_or(Time::MAX));
+                return Ok(
+                    match group.ask_turn(stream, content.clone(), entry.deadline, pass).await? {
+                        // Whoever is out of a stream cannot read whether their join is there, but its turn is over.
+                        Ok(turn)
+                            if item.is_entrance()
+                                && may_be_there
+                                && Some(turn) > entry.annex.turn =>
+                        {
+                            Err(Status::Lost)
+                        }
+                        Ok(turn) => {
+                            entry.annex.turn = Some(turn);
+                            Ok(entry)
+                        }
+                        Err(refusal) => Err(Status::Refused(refusal)),
+                    },
+                );
             }
             Content::Create { .. } if stream != group.id().stream() => {
                 entry.annex.turn = chain.map(|it| it.current().number);

@@ -1,7 +1,7 @@
 //! One group's counts. Each header says how many messages its stream has had, so a count is the
 //! difference between the head's and that at the marker.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +18,7 @@ use super::rules::{
     unread_since,
 };
 use super::{Shared, Unread};
+use crate::group::Knowledge;
 use crate::{Direction, Error, Event, Group, GroupState, Session, View};
 
 /// How often a user who is out of a group asks whether another device has joined it. Outsiders have no tail.
@@ -171,7 +172,26 @@ impl Counter {
         for stream in Vec::from_iter(self.streams.keys().copied()) {
             self.count(session, stream).await?;
         }
+        self.mark_own();
         Ok(())
+    }
+
+    /// Another device may count a stream that this one does not, and must leave the user's own messages out.
+    fn mark_own(&self) {
+        let (mut knowledge, mut is_marked) = (self.group.knowledge(), false);
+        let Knowledge { reader, writes, .. } = &mut *knowledge;
+        let mut streams = BTreeSet::from_iter(writes.record.all().iter().map(|it| it.stream));
+        streams.retain(|it| !self.streams.contains_key(it));
+        for stream in streams {
+            let last = writes.record.messages_in(stream).pop_last();
+            let is_news = |it: &(u64, _)| it.0 >= reader.markers.first_unread(last_own(stream));
+            if let Some((position, time)) = last.filter(is_news) {
+                reader.markers.merge(&Markers::after(last_own(stream), position, time));
+                is_marked = true;
+            }
+        }
+        drop(knowledge);
+        self.shared.board.lock().is_synced &= !is_marked;
     }
 
     /// Has the group itself meet a loss that its `copy` has, so that it repeats erasures and lists the rest.

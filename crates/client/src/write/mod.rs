@@ -69,7 +69,7 @@ impl Group {
         let deadline =
             deadline.saturating_add(self.writes().record.had_wrong_turn(stream, deadline).into());
         // One that is refused at any turn is signed for none.
-        let turn = self.ask_turn(stream, content.clone(), deadline).await?.unwrap_or(NO_TURN);
+        let turn = self.ask_turn(stream, content.clone(), deadline, None).await?.unwrap_or(NO_TURN);
         Ok(self.sign_until(stream, content, deadline, Some(turn)))
     }
 
@@ -80,8 +80,10 @@ impl Group {
         stream: StreamId,
         content: Content,
         deadline: Time,
+        pass: Option<Time>,
     ) -> Result<Result<u32, Refusal>, Error> {
-        let question = self.sign_until(stream, content, deadline, Some(NO_TURN));
+        let annex = Annex { turn: Some(NO_TURN), pass, ..Annex::default() };
+        let question = self.sign_with(stream, content, deadline, annex);
         let (verdicts, _) =
             self.send_entries(vec![question], Order::ByAuthor).await.map_err(Error::cause)?;
         Ok(match verdicts.results()[0] {

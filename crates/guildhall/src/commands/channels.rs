@@ -78,10 +78,10 @@ impl ChannelCommand {
             Self::Follow { place } => {
                 let Visit { group, stream, .. } = visit(account, &place).await?;
                 group.follow(stream)?;
-                // The profile keeps it as a place to go on from.
+                // So that the next `tail --resume` goes on from here. A group's first session has its own start.
                 let view = View { first_screen: 0, streams: None, tail: None };
                 let only = Selection { only: Some(vec![stream]), ..Selection::default() };
-                if group.cursor(stream).is_none() {
+                if group.has_been_read() && group.cursor(stream).is_none() {
                     let mut session = group.select(None, &view, only).await?;
                     while session.next().await?.is_some() {}
                 }

@@ -25,9 +25,47 @@ pub struct LostCommand {
     /// Stop listing them
     #[arg(long, conflicts_with = "repeat", requires = "group")]
     dismiss: bool,
-    /// Only the commits at these positions
-    #[arg(long, value_name = "POSITION", value_delimiter = ',', requires = "group")]
-    only: Vec<u64>,
+    /// Only the commits at these positions. Where two streams have one, put the start of its id first
+    #[arg(long, value_name = "[STREAM:]POSITION", value_delimiter = ',', requires = "group")]
+    only: Vec<Place>,
+}
+
+/// A position, in any stream whose id starts so.
+#[derive(Clone)]
+struct Place {
+    stream: String,
+    position: u64,
+}
+
+impl std::str::FromStr for Place {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (stream, position) = text.split_once(':').unwrap_or(("", text));
+        Ok(Self { stream: stream.to_lowercase(), position: position.parse()? })
+    }
+}
+
+impl Place {
+    fn has(&self, lost: &Lost) -> bool {
+        lost.position == self.position
+            && lost.addressed.stream.to_string().starts_with(&self.stream)
+    }
+
+    /// Fails unless it names one stream's commit among `all`.
+    fn check(&self, all: &[Lost]) -> Outcome {
+        let (position, mut found) = (self.position, all.iter().filter(|it| self.has(it)));
+        let cause = match found.next().map(|it| it.addressed.stream) {
+            None => format!("no lost commit of yours is listed at position {position}"),
+            Some(first) if found.all(|it| it.addressed.stream == first) => return Ok(()),
+            Some(first) => {
+                format!(
+                    "several streams have one at position {position}; name it as {first:.8}:{position}"
+                )
+            }
+        };
+        Err(Failure::usage(cause))
+    }
 }
 
 /// The group with no snapshot, which a user whose join is lost would not get, nor one of a held group.
@@ -90,15 +128,9 @@ impl LostCommand {
     pub async fn run(self, account: &mut Account) -> Outcome {
         let Some(name) = &self.group else { return list_all(account).await };
         let ((group, mut all), output) = (lost_in(account, name).await?, account.output);
-        if let Some(position) =
-            self.only.iter().find(|it| all.iter().all(|lost| lost.position != **it))
-        {
-            return Err(Failure::usage(format_args!(
-                "no lost commit of yours is listed at position {position}"
-            ))
-            .next(format_args!("guildhall lost {:.8}", group.id())));
-        }
-        all.retain(|lost| self.only.is_empty() || self.only.contains(&lost.position));
+        let checked = self.only.iter().try_for_each(|place| place.check(&all));
+        checked.map_err(|it| it.next(format_args!("guildhall lost {:.8}", group.id())))?;
+        all.retain(|lost| self.only.is_empty() || self.only.iter().any(|it| it.has(lost)));
         let mut refused = 0;
         for lost in &all {
             let (mut value, line) = shown(lost);

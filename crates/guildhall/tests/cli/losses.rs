@@ -162,3 +162,24 @@ fn ten_thousand_groups_are_reopened_in_about_a_minute() {
     );
     println!("reopened after {:.1?}", began.elapsed());
 }
+
+#[test]
+fn a_position_that_two_streams_have_lost_picks_neither() {
+    let world = World::new();
+    let mut server = world.server("ember", 3);
+    let ((ada, _), operator, config) =
+        (world.guild(&server), world.user("operator"), config(&server));
+    let create = |name| ada.column(&format!("channel create Guild {name}"), "channel").remove(0);
+    let channels = ["one", "two"].map(create);
+    operator.ok(&format!("backup kept {config}"));
+    let send = |name| ada.column(&format!("send Guild/{name} taken"), "position").remove(0);
+    let [position, _] = ["one", "two"].map(send);
+    destroy(&mut server);
+    operator.ok(&format!("restore kept {config} --replica 0"));
+    start(&mut server);
+    operator.ok(&format!("server reopen {config} --risk-fork"));
+
+    ada.fails(&format!("lost Guild --dismiss --only {position}"), Kind::Usage, "several streams");
+    ada.ok(&format!("lost Guild --dismiss --only {:.8}:{position}", channels[0].as_str().unwrap()));
+    assert_eq!(ada.column("lost Guild", "stream"), channels[1..]);
+}

@@ -5,12 +5,12 @@ import { firstPosition } from "../../rules/positions.js";
 import { newest } from "../../rules/window.js";
 import type { Addressed, Entry } from "../../wire/entries.js";
 import type { Refusal } from "../../wire/frames.js";
-import type { Hash } from "../../wire/state.js";
+import type { Hash, Key } from "../../wire/state.js";
 import type { ReadingParts } from "../parts.js";
 import { smaller } from "../progress.js";
 import { survivors } from "../purges.js";
 import { type Item, isCreation, isEntrance, meant, type Status } from "../record/item.js";
-import { epochOf, mayNameEpoch } from "../record/kinds.js";
+import { epochOf, LIFETIME_S, mayNameEpoch } from "../record/kinds.js";
 import { isSameContent } from "../record/rules.js";
 import { never } from "../timing.js";
 
@@ -27,7 +27,11 @@ export async function sign(parts: ReadingParts, item: Item, deadline: number, br
   // It ended with the key that made it.
   const { signer } = item.addressed.entry.annex;
   const isReplaced = (signer.kind === "Certified" ? signer.value.number : 0) < parts.user.key.keys.number;
-  if (isReplaced && item.landings.length > 0 && (content.kind === "Invite" || content.kind === "Offer"))
+  if (
+    isReplaced &&
+    item.landings.length > 0 &&
+    (content.kind === "Offer" || (content.kind === "Invite" && !isLasting(record.all(), content.key)))
+  )
     return record.change(item, { status: { kind: "Lost" }, isMoot: true });
   const fitted = overtaking(parts, item) ?? (await fit(parts, item, { ...item.addressed.entry, deadline, content }));
   // A loss has just set the heads aside. With none, no search could show that it has not landed.
@@ -50,6 +54,12 @@ export async function sign(parts: ReadingParts, item: Item, deadline: number, br
   });
 }
 
+/** Whether the user has had the invite with this `key` outlast them. */
+function isLasting(items: readonly Item[], key: Key): boolean {
+  const last = items.map(meant).findLast((it) => it?.kind === "KeepInvite" && it.key === key);
+  return last?.kind === "KeepInvite" && last.is_lasting;
+}
+
 /** The refusal for an item whose user is out of its stream. If they came back just now, it would overtake what may be lost. */
 function overtaking({ reader, requester, directory }: ReadingParts, { isPlain, stream }: Item): Status | null {
   const isUnseen = (it: Item) => !it.isPlain && it.stream === stream && requester.fates.of(it) === "Unseen";
@@ -69,7 +79,7 @@ async function fit(parts: ReadingParts, item: Item, entry: Entry): Promise<Entry
   const [{ chain, record }, numbering] = [requester, requester.losses.numbering(stream)];
   // An older numbering knows nothing of the latest positions.
   const hasHoles = chain !== null && !numbering.isPlain && numbering.base === firstPosition(chain.current);
-  let [{ content, salt }, turn] = [entry, mayNameEpoch(entry.content) ? (chain?.epoch ?? 0) : null];
+  let [{ content, salt, deadline }, turn] = [entry, mayNameEpoch(entry.content) ? (chain?.epoch ?? 0) : null];
   if (content.kind === "Purge" && hasHoles) {
     content = { kind: "Purge", ranges: await survivors(parts, stream, content.ranges) };
     if (content.ranges.length === 0) return { kind: "Lost" };
@@ -78,7 +88,11 @@ async function fit(parts: ReadingParts, item: Item, entry: Entry): Promise<Entry
     if (position === undefined) return { kind: "Lost" };
     content = { ...content, position };
   } else if (takesTurn(content)) {
-    const told = await requester.turnFor(stream, content);
+    // A join ends no later than its pass. One that is over is refused for that.
+    const { pass } = entry.annex;
+    const isOver = pass === null || pass <= deadline - LIFETIME_S;
+    if (!isOver) deadline = Math.min(deadline, pass);
+    const told = await requester.turnFor(stream, content, { pass, isOver });
     if (typeof told === "string") return { kind: "Refused", refusal: told };
     // Whoever is out of a stream cannot read whether their join is there, but its turn is over.
     const mayBeThere = item.unanswered !== null || requester.fates.of(item) !== "Lost";
@@ -90,7 +104,7 @@ async function fit(parts: ReadingParts, item: Item, entry: Entry): Promise<Entry
     const { state } = await reader.read(stream, newest(0), never());
     salt = salt.slice(0, 16) + saltNotBefore(state.tip.tree.size).slice(16);
   }
-  return { ...entry, content, salt, annex: { ...entry.annex, turn } };
+  return { ...entry, content, salt, deadline, annex: { ...entry.annex, turn } };
 }
 
 /** Whether what `refusal` is about has changed since the item was signed. */

@@ -4,6 +4,7 @@
 import { channelPolicy, isChannel } from "../../rules/channels.js";
 import { countLessPurges } from "../../rules/counts.js";
 import { type Marker, mergeMarkers } from "../../rules/markers.js";
+import { NO_END } from "../../rules/window.js";
 import type { StreamState, StreamView } from "../../verify/snapshot.js";
 import type { Position } from "../../wire/numbers.js";
 import type { Channel, Hash, Key } from "../../wire/state.js";
@@ -80,7 +81,8 @@ export class Counter {
   private readonly acted = (stream?: Hash) => {
     this.wake();
     this.followAlike();
-    if (stream) void this.recount([stream]);
+    if (stream && this.streams.has(stream)) void this.recount([stream]);
+    else if (stream) this.markOwn(stream);
   };
 
   constructor(
@@ -89,6 +91,15 @@ export class Counter {
   ) {
     this.copy = group.aside().copy();
     this.followAlike();
+  }
+
+  /** Another device may count a stream that this one does not, and must leave the user's own messages out. */
+  private markOwn(stream: Hash): void {
+    const own = this.group.aside().fates.messagesIn(stream, 0n, NO_END);
+    const markers = [...own].map(({ position, time }) => ({ stream: lastOwn(stream), next: position + 1n, time }));
+    if (markers.every(({ next }) => next <= nextOf(this.group.markers, lastOwn(stream)))) return;
+    this.group.markers = mergeMarkers(this.group.markers, markers);
+    this.board.marked();
   }
 
   private followAlike(): void {

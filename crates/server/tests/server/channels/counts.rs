@@ -60,3 +60,22 @@ fn what_is_written_after_a_rollback_is_unread_wherever_its_jump_lands() {
         });
     }
 }
+
+#[test]
+fn a_users_own_message_is_not_unread_on_the_only_device_that_follows_its_channel() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (channel, home) = (scene.channel(Policy::Full).await, scene.home("home").await);
+        let phone = scene.resident(&home).await;
+        scene.join(&phone).await;
+        phone.group.client().deposit_groups(std::slice::from_ref(&phone.group)).await.unwrap();
+        let laptop = phone.group.client().invited(&scene.link);
+        laptop.follow(channel).unwrap();
+        let (here, there) = (inbox(&phone.group), inbox(&laptop));
+        count(&here, channel).await;
+        scene.post(channel, "another's").await;
+        phone.group.send_text(channel, "own").await.unwrap();
+        sleep(seconds(120)).await;
+        assert_eq!(count(&there, channel).await, Some(1));
+    });
+}

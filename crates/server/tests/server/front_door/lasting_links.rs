@@ -66,3 +66,14 @@ fn only_the_owner_keeps_an_invite_which_then_outlasts_its_maker_until_a_moderato
         assert_eq!(enter(&scene.user(), &link).await, refused(Refusal::InviteInvalid));
     });
 }
+
+#[test]
+fn a_lost_lasting_link_is_repeated_under_the_owners_next_key() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let lasting = scene.losing(scene.owner.lasting_invite(HOUR, None)).await.unwrap();
+        let owner = replace_key(&scene).await.client().restore(scene.owner.state());
+        crate::saved::repeats::repeat_all(&owner).await.unwrap();
+        enter(&scene.user(), &lasting).await.unwrap();
+    });
+}

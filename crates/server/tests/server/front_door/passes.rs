@@ -139,3 +139,20 @@ fn a_pass_that_may_have_ended_during_a_stop_neither_admits_nor_shows_a_preview()
         enter(&ada, &long).await.unwrap();
     });
 }
+
+#[test]
+fn a_lost_join_is_repeated_by_its_pass_for_as_long_as_that_lasts() {
+    for (lifetime_s, expected) in
+        [(3000, Ok(())), (250, Ok(())), (100, refused(Refusal::PassInvalid))]
+    {
+        run(async move {
+            let scene = Scene::new(Policy::Full).await;
+            let ada = scene.user();
+            let pass = scene.pass(&ada, lifetime_s).await;
+            scene.losing(enter(&ada, &pass)).await.unwrap();
+            sleep(seconds(200)).await;
+            assert_eq!(crate::saved::repeats::repeat_all(&ada.group).await, expected);
+            assert_eq!(ada.group.snapshot().await.is_ok(), expected.is_ok());
+        });
+    }
+}
