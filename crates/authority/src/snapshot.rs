@@ -84,10 +84,13 @@ impl LocalTenure {
         self.check_ask(&recent, &ask, claim.digest, authentic).await?;
 
         let tail = open.modes().filter(|_| relay.is_none());
+        let (group, reader) = (self.id.group, Reader { user, relay });
+        let streams = 1 + open.channels.len() + recent.group.circles_of(&user).len();
         if tail.is_some() {
             admission.check(&[Load::Tails(user)])?;
+            admission.check_tail(group, streams)?;
         }
-        let (group, reader) = (self.id.group, Reader { user, relay });
+        let _opening = admission.admit_open(group, streams)?;
         let expected = open.tail.and(relay).map(|home| self.replica().trunks.expect_tail(home));
         let (cut, written) = self.commit(recent, joins).await?;
         self.check_reader(&cut, &ask.value)?;
@@ -158,7 +161,7 @@ impl LocalTenure {
             return Ok(snapshot);
         }
         let Some(modes) = tail else { return Ok(snapshot) };
-        let ticket = match admission.admit_tail(user, heads.len()) {
+        let ticket = match admission.admit_tail(group, user, heads.len()) {
             // The joiner resumes, as after any tail that ends.
             Err(_) if has_joined => return Ok(snapshot),
             ticket => ticket?,

@@ -1,12 +1,16 @@
 //! Takes entries from a request to the log, and their outcomes back.
 
+use std::iter::repeat_n;
+
 use guildhall_machine::history::{ReadError, Reader};
 use guildhall_machine::{Finality, LeaveMark, Sender, Write, Written};
 use guildhall_protocol::{
     Addressed, Claim, Class, Content, Entry, Facts, Frame, Hash, PublicKey, Refusal, Role,
     StreamId, Submit, Tagged, Verdict,
 };
-use guildhall_replica::{Answer, Load, Retraction, check_supported, one, parts_of_text};
+use guildhall_replica::{
+    Answer, Load, Retraction, Ticket, Writer, check_supported, one, parts_of_text,
+};
 
 use crate::{ConfirmedCut, Cut, LocalTenure};
 
@@ -180,15 +184,7 @@ impl LocalTenure {
         self.weigh_erasures(&mut writes).await?;
         let _quotas =
             self.replica().book_quotas((&recent.group, recent.time), &writes, &retractions)?;
-        let (group, wide) = (self.id.group, self.id.group.stream());
-        let loads = |is_circle, load: Load| {
-            let sent = writes.iter().map(|write| &write.addressed);
-            let is_in_circle = |it: &Addressed| it.stream != wide && !it.stream.is_channel();
-            vec![load; parts_of_text(sent.filter(|it| is_in_circle(it) == is_circle))]
-        };
-        let loads =
-            [loads(false, Load::GroupWrites(group)), loads(true, Load::CircleWrites(group))];
-        let _held = self.replica().admission.admit(loads.concat())?;
+        let _held = self.hold_texts(&writes)?;
         let _memory =
             self.replica().memory.book_writes((&recent.group, recent.time), &writes).await?;
         let _booking = self.replica().space.book_writes(&recent.group, &writes).await?;
@@ -214,6 +210,23 @@ impl LocalTenure {
             _ = Box::pin(self.note_replacement(&cut, *user, certificate)).await;
         }
         Ok((cut, outcomes))
+    }
+
+    /// Counts long `writes` until the log has taken them. What it has taken must be stored first.
+    fn hold_texts(&self, writes: &[Write]) -> Answer<Ticket> {
+        let (group, admission, mut loads) = (self.id.group, &self.replica().admission, Vec::new());
+        for (is_circle, load) in
+            [(false, Load::GroupWrites(group)), (true, Load::CircleWrites(group))]
+        {
+            let (writer, sent) =
+                (Writer { group, is_circle }, writes.iter().map(|it| &it.addressed));
+            let parts = parts_of_text(sent.filter(|it| Writer::of(group, it.stream) == writer));
+            if parts > 0 && self.shard().state.is_behind_with(writer) {
+                return Err(admission.refuse(Load::Unsaved));
+            }
+            loads.extend(repeat_n(load, parts));
+        }
+        admission.admit(loads)
     }
 
     /// Reads the slots that retractions and purges cite, if their authors are in those streams.

@@ -306,9 +306,13 @@ impl Home {
             Operation::Open(open) => {
                 let (admission, reader) =
                     (&self.base.serving.admission, Reader { user, relay: None });
+                let streams = open.wants.len().max(1 + open.channels.len());
                 if open.tail.is_some() {
                     admission.check(&[Load::Tails(user)])?;
+                    // Not `Busy`, which would keep the user from a process that has room.
+                    admission.check_tail(id.group, streams).or(Err(Problem::Unavailable))?;
                 }
+                let _opening = admission.admit_open(id.group, streams)?;
                 let is_join = !open.joins.is_empty();
                 let class = if is_join { Class::Join } else { Class::Resume };
                 let wants_short = admission.is_crowded(id.group, reader, is_join);
@@ -321,7 +325,7 @@ impl Home {
                 let upstreams = self.upstreams.clone();
                 // The snapshot is this tenure's grant of each stream, from its head on.
                 let Some((modes, heads)) = open.modes().zip(heads) else { return Ok(one(answer)) };
-                let ticket = match admission.admit_tail(user, heads.len()) {
+                let ticket = match admission.admit_tail(id.group, user, heads.len()) {
                     // The joiner resumes, as after any tail that ends.
                     Err(_) if is_join => return Ok(one(answer)),
                     ticket => ticket.or(Err(Problem::Unavailable))?,

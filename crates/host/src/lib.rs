@@ -26,7 +26,7 @@ pub use disk::{Disk, File, FileId, FileStat, FreeSpace, SystemDisk, is_device_er
 pub use duties::{Duties, Duty, FailingDuty};
 pub use frames::Frames;
 pub use locked::LockedDisk;
-pub use memory::{MEMORY_BYTES_MIN, system_memory_bytes, tight_data_limit_bytes};
+pub use memory::{MEMORY_BYTES_MIN, buffer_bytes, system_memory_bytes, tight_data_limit_bytes};
 pub use net::{
     Call, Expected, FailedCall, Handler, Incoming, Lane, Net, NetError, Probe, Reply, Response,
     Route, ServerKey, Stage,

@@ -15,9 +15,13 @@ pub const MEMORY_BYTES_MIN: u64 = 512 << 20;
 impl crate::Host {
     /// The size that a cache or buffer of `full_bytes` has in this process's memory.
     pub fn buffer_bytes(&self, full_bytes: u64) -> u64 {
-        full_bytes * (self.memory_bytes.clamp(AMPLE_BYTES / 16, AMPLE_BYTES) >> 20)
-            / (AMPLE_BYTES >> 20)
+        buffer_bytes(self.memory_bytes, full_bytes)
     }
+}
+
+/// The size that a cache or buffer of `full_bytes` has in a process with so much memory.
+pub fn buffer_bytes(memory_bytes: u64, full_bytes: u64) -> u64 {
+    full_bytes * (memory_bytes.clamp(AMPLE_BYTES / 16, AMPLE_BYTES) >> 20) / (AMPLE_BYTES >> 20)
 }
 
 /// The least of the machine's memory, the limits of the process's control groups, and its own.

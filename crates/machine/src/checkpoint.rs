@@ -28,6 +28,7 @@ mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use guildhall_protocol::{
     GroupId, Hash, Invite, Makers, Member, PublicKey, Refusal, Right, Source, StreamId, Tag, Time,
@@ -51,6 +52,9 @@ use crate::restore::{damaged, restore};
 
 /// In every format, this value begins with the format's number.
 const ROOT: Key = Key { space: [0; 16], index: 0 };
+
+/// That of a store whose blocks may be in pieces. It is otherwise as [`FORMAT`].
+const PIECES_FORMAT: u32 = 7;
 
 /// About what a member takes in a table.
 const STORED_ROW_BYTES: usize = 100;
@@ -107,7 +111,8 @@ pub fn spaces_of_stream(blocks: Space) -> [Space; 5] {
     [blocks, table, names, skeleton_space(blocks), channels]
 }
 
-fn spaces(view: &View) -> BTreeSet<Space> {
+/// Those of its state, with their second copies, and those of its history.
+fn spaces(view: &View) -> (Vec<Space>, Vec<Space>) {
     let mut twice = vec![ROOT.space, orders::SPACE, losses::SPACE, leases::SPACE, deposits::SPACE];
     let mut once = Vec::new();
     twice.extend([witnesses::SPACE, added::SPACE, plain::BEATS, plain::WAYPOINTS, plain::KEY_ROWS]);
@@ -120,7 +125,13 @@ fn spaces(view: &View) -> BTreeSet<Space> {
             once.extend([blocks, skeletons]);
         }
     }
-    twice.into_iter().flat_map(|it| [it, seconds::second(it)]).chain(once).collect()
+    (twice.into_iter().flat_map(|it| [it, seconds::second(it)]).collect(), once)
+}
+
+/// Whether the disk could take the state of `last`, the last checkpoint, once more. Blocks.
+pub fn has_room_to_rewrite(archive: &Archive, last: &View) -> bool {
+    let lengths = spaces(last).0.into_iter().flat_map(|it| archive.store.lengths(it, 0..u64::MAX));
+    lengths.map(u64::from).sum::<u64>() <= archive.room_for_state()
 }
 
 /// The last checkpoint with its mark, or an empty view.
@@ -141,7 +152,8 @@ pub fn salvage(
 
 /// A catch-up or a checkpoint that was cut short leaves blocks that `view`, the saved one, lacks.
 pub fn unused(archive: &Archive, view: &View) -> Vec<Space> {
-    let wanted = spaces(view);
+    let (state, history) = spaces(view);
+    let wanted = BTreeSet::from_iter(state.into_iter().chain(history));
     archive.store.spaces().into_iter().filter(|space| !wanted.contains(space)).collect()
 }
 
@@ -150,7 +162,7 @@ pub fn remove_unused(archive: &Archive, view: &View) -> Result<(), StoreError> {
     if removals.is_empty() {
         Ok(())
     } else {
-        archive.store.commit(Batch { removals, puts: Vec::new() })
+        archive.store.commit(Batch { removals, ..Batch::default() })
     }
 }
 
@@ -168,7 +180,7 @@ fn load_from(
         .map(|format| u32::from_le_bytes(*format))
     {
         Some(1) => return format1::load(archive, root),
-        Some(format) if !(2..=u32::from(FORMAT)).contains(&format) => {
+        Some(format) if !(2..=PIECES_FORMAT).contains(&format) => {
             return Err(StoreError::Version(format));
         }
         Some(2) => table::load(store, ROOT.space)
@@ -178,6 +190,7 @@ fn load_from(
         _ => table::load(store, ROOT.space)?,
     };
     let (Root { format, mark, time }, mandates, (ticks, lineage, closures)) = header;
+    archive.takes_pieces.store(format >= PIECES_FORMAT, Ordering::Relaxed);
     let (changes, (vaults, rulings)): (Vec<_>, (Vec<_>, Vec<_>)) = changes.into_iter().collect();
     let (tenures, directory, offers, handles): (Vec<_>, Vec<_>, Vec<_>, Vec<_>) =
         changes.into_iter().collect();

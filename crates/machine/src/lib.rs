@@ -116,7 +116,8 @@ pub use charges::{
 };
 pub use checked::{Checked, Flaw, Hashed, Run};
 pub use checkpoint::{
-    Saved, load, remove_unused, salvage, save, second_key, spaces_of_stream, unused,
+    Saved, has_room_to_rewrite, load, remove_unused, salvage, save, second_key, spaces_of_stream,
+    unused,
 };
 pub use command::{
     Command, Foretold, HomeStep, LostKey, NextStep, Outcome, SourceStep, TargetStep, Withdrawal,

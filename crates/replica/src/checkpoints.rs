@@ -57,8 +57,10 @@ pub struct Checkpoints {
     pub state_bytes: AtomicUsize,
     /// The size of its unfinished blocks, which go to the sealed directory once they are full.
     pub unfinished_bytes: AtomicI64,
-    /// The stored state is damaged or in an older format, so the next checkpoint writes all of it.
+    /// The stored state is damaged or in an older format, so the next checkpoint with room writes all of it.
     pub rewrite: AtomicBool,
+    /// No checkpoint can build on the stored one, so the rewrite cannot wait for room.
+    is_outdated: AtomicBool,
     /// The daily check wants what the log holds to be in the store.
     pub is_asked_for: AtomicBool,
     /// A refill was installed, and no checkpoint has been saved since.
@@ -80,6 +82,7 @@ impl Checkpoints {
             strays_of_last_run: Mutex::new(unused),
             unfinished_bytes: view.unfinished_bytes_over(&View::default()).into(),
             rewrite: AtomicBool::new(view.format() < guildhall_machine::FORMAT),
+            is_outdated: AtomicBool::new(view.format() < guildhall_machine::FORMAT),
             // The last run may have stopped between a checkpoint and its erasure.
             erasure_due: Mutex::new(Erasure { everything: true, ..Erasure::default() }),
             ..Self::default()
@@ -94,12 +97,15 @@ impl Checkpoints {
         last: &View,
         mark: Vec<u8>,
     ) -> Result<Saved, StoreError> {
-        let rewrite = self.rewrite.load(Ordering::Relaxed);
+        let rewrite = self.rewrite.load(Ordering::Relaxed)
+            && (self.is_outdated.load(Ordering::Relaxed)
+                || guildhall_machine::has_room_to_rewrite(archive, last));
         let saved = guildhall_machine::save(archive, view, last, mark, rewrite)
             .inspect_err(|_| self.refill.strays.store(true, Ordering::SeqCst))?;
         self.state_bytes.store(saved.state_bytes, Ordering::Relaxed);
         self.unfinished_bytes.fetch_add(view.unfinished_bytes_over(last), Ordering::Relaxed);
         self.rewrite.fetch_and(!rewrite, Ordering::Relaxed);
+        self.is_outdated.store(false, Ordering::Relaxed);
         let is_refilled = self.refilled.swap(false, Ordering::Relaxed);
         if self.remove_strays(archive, view) || rewrite || is_refilled {
             self.erasure_due.lock().everything = true;
@@ -130,7 +136,7 @@ impl Checkpoints {
             && self.refill.fetched.lock().1.is_empty()
             && Arc::strong_count(&self.refill.catching_up) == 1;
         if is_untouched && !strays.is_empty() {
-            let removed = archive.store.commit(Batch { removals: strays, puts: Vec::new() });
+            let removed = archive.store.commit(Batch { removals: strays, ..Batch::default() });
             let removed =
                 removed.inspect_err(|error| tracing::warn!(%error, "cannot remove unused history"));
             self.refill.strays.store(removed.is_err(), Ordering::SeqCst);

@@ -68,7 +68,7 @@ mod yielding;
 pub use arranging::ArrangeError;
 pub use bookings::Booking;
 pub use config::{Allow, Config};
-pub use disk::Floor;
+pub use disk::{Floor, Writer};
 pub use fitness::Unfit;
 pub use full_link::LINK_FULL;
 pub use guildhall_log::Queueing;

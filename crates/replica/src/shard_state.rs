@@ -1,7 +1,7 @@
 //! What one log's machine shares with the rest of the replica.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use guildhall_host::{Duties, Host};
@@ -17,13 +17,17 @@ use tokio::sync::{mpsc, watch};
 use crate::Config;
 use crate::checkpoints::Checkpoints;
 use crate::cuts::Cuts;
-use crate::disk::{Calls, Chores, Usage};
+use crate::disk::{Calls, Chores, Usage, Writer};
 use crate::fold_mark::FoldMark;
 use crate::peer::Digests;
 
 /// The blocks of copies that wait for a checkpoint may take this part of the memory, in all logs.
 const UNSAVED_DIVISOR: u64 = 16;
 const UNSAVED_BYTES_MAX: u64 = 128 << 20;
+/// However little memory a log has, it may hold so much of writes before a checkpoint is due.
+const WRITTEN_BYTES_MIN: u64 = 2 << 20;
+/// A log waits for a checkpoint once it holds so many times what makes one due.
+const WRITTEN_MARKS: u64 = 3;
 
 /// How much of copies one of so many `logs` may hold unsaved before they wait for a checkpoint.
 pub(crate) fn unsaved_bytes_max(memory_bytes: u64, logs: u8) -> usize {
@@ -201,6 +205,26 @@ impl ShardState {
     /// How much the tenures may commit of their own before the log waits for a checkpoint.
     pub fn authored_bytes_max(&self) -> u64 {
         unsaved_bytes_max(self.host.memory_bytes, self.config.logs) as u64
+    }
+
+    /// How much of members' writes makes a checkpoint due at the latest.
+    pub(crate) fn written_bytes_max(&self) -> u64 {
+        self.authored_bytes_max().max(WRITTEN_BYTES_MIN)
+    }
+
+    /// Whether the log applies no more until a checkpoint has stored the writes that it holds.
+    pub(crate) fn writes_await_checkpoint(&self) -> bool {
+        self.usage.unsaved.bytes() >= WRITTEN_MARKS * self.written_bytes_max()
+    }
+
+    /// Whether long entries of `writer` must wait for a checkpoint. Each leaves half of what it holds
+    /// free, so the busiest stops first, and before the log has to.
+    pub fn is_behind_with(&self, writer: Writer) -> bool {
+        let Usage { unsaved, is_failing, .. } = &self.usage;
+        // No wait would help, and `Full` says so.
+        !is_failing.load(Ordering::Relaxed)
+            && unsaved.bytes() + unsaved.bytes_of(writer) / 2
+                >= WRITTEN_MARKS * self.written_bytes_max()
     }
 
     /// Whether a checkpoint must begin, so that copies can go on while it is written.

@@ -29,8 +29,15 @@ const REQUEST_PART_BYTES: usize = 8 << 10;
 const ANSWER_PART_BYTES: usize = 16 << 10;
 /// A user's first parts of those need no shared room, so that others cannot keep out a first screen.
 const MODEST_ANSWER_PARTS: usize = 16;
-/// A tail counts once for each such number of streams that it begins.
+/// A tail counts once for each such number of streams that it begins, against its reader's limit.
 const TAIL_PART_STREAMS: usize = 64;
+/// Tails and opens count once for each whole such number of streams, against the memory. Fewer lie
+/// within what is set aside for their call, so those who read many keep no ordinary reader out.
+const STREAMS_IN_PART: usize = 32;
+/// What so many streams take in a tail.
+const STREAM_PART_BYTES: usize = 20 << 10;
+/// An open takes so many times that while its snapshot is made, or checked and passed on.
+const OPEN_WEIGHT: usize = 4;
 
 /// A user, and the home that passed their request on. A home can repeat a request at will, so what
 /// it passes on has a share of its own, and never uses up the one that the user has going direct.
@@ -58,6 +65,16 @@ pub enum Load {
     HomePages(PublicKey),
     /// Parts of one reader's open tails.
     Tails(PublicKey),
+    /// Parts of all open tails' streams.
+    TailStreams,
+    /// Those of one group.
+    GroupTailStreams(GroupId),
+    /// Parts of the streams of all opens under way.
+    OpenStreams,
+    /// Those of one group.
+    GroupOpenStreams(GroupId),
+    /// Writes that wait for a checkpoint. Their log counts them.
+    Unsaved,
     /// One user's lookups that make their home call out.
     Lookups(PublicKey),
     /// Parts of requests that have no answer yet.
@@ -122,11 +139,18 @@ impl Load {
         [Self::ReaderSnapshots(reader), Self::GroupSnapshots(group), Self::Snapshots]
     }
 
+    /// What a tail of so many `streams` of `group` counts against in the memory.
+    fn of_tail(group: GroupId, streams: usize) -> Vec<Self> {
+        [Self::GroupTailStreams(group), Self::TailStreams].repeat(streams / STREAMS_IN_PART)
+    }
+
     /// The room that this is one group's share of.
     fn shares(self) -> Option<Self> {
         match self {
             Self::GroupSnapshots(_) => Some(Self::Snapshots),
             Self::GroupRequests(_) => Some(Self::Requests),
+            Self::GroupTailStreams(_) => Some(Self::TailStreams),
+            Self::GroupOpenStreams(_) => Some(Self::OpenStreams),
             _ => None,
         }
     }
@@ -147,6 +171,9 @@ impl Load {
             // A window from each of its replicas.
             Self::HomePages(_) => ("pages_per_home", 384, 100),
             Self::Tails(_) => ("tails_per_reader", 4096, 5000),
+            Self::TailStreams | Self::GroupTailStreams(_) => ("tail_bytes", usize::MAX, 5000),
+            Self::OpenStreams | Self::GroupOpenStreams(_) => ("open_bytes", usize::MAX, 500),
+            Self::Unsaved => ("unsaved_bytes", usize::MAX, 200),
             Self::Lookups(_) => ("lookups_per_user", 64, 500),
             Self::Requests | Self::GroupRequests(_) => {
                 ("request_bytes", (256 << 20) / REQUEST_PART_BYTES, 1000)
@@ -229,12 +256,21 @@ impl Admission {
     /// The transport closes connections once a quarter of the memory is unsent. What is admitted
     /// stays below that, or readers would lose their answers and ask for them again without end.
     fn limit(&self, load: Load) -> usize {
-        load.limit().1.min(match load {
-            Load::GroupSnapshots(_) | Load::Snapshots => {
-                self.memory_bytes / 8 / SNAPSHOT_PART_BYTES
+        let (most, memory) = (load.limit().1, self.memory_bytes);
+        most.min(match load {
+            Load::TailStreams | Load::GroupTailStreams(_) => memory / 4 / STREAM_PART_BYTES,
+            Load::OpenStreams | Load::GroupOpenStreams(_) => {
+                memory / 16 / STREAM_PART_BYTES / OPEN_WEIGHT
             }
-
-            Load::UnsentPages => self.memory_bytes / 16 / PAGE_PART_BYTES,
+            Load::Tails(_)
+            | Load::Requests
+            | Load::GroupRequests(_)
+            | Load::CarriedWrites(_)
+            | Load::GroupWrites(_)
+            | Load::CircleWrites(_)
+            | Load::Answers => guildhall_host::buffer_bytes(memory as u64, most as u64) as usize,
+            Load::GroupSnapshots(_) | Load::Snapshots => memory / 8 / SNAPSHOT_PART_BYTES,
+            Load::UnsentPages => memory / 16 / PAGE_PART_BYTES,
             _ => usize::MAX,
         })
     }
@@ -262,6 +298,9 @@ impl Admission {
             Load::GroupWrites(GroupId::ZERO),
         ];
         let shared = [
+            Load::TailStreams,
+            Load::OpenStreams,
+            Load::Unsaved,
             Load::Requests,
             Load::History,
             Load::HomesHistory,
@@ -306,9 +345,21 @@ impl Admission {
         self.admit([Load::GroupRequests(group), Load::Requests].repeat(bytes / REQUEST_PART_BYTES))
     }
 
+    /// Counts an open of so many `streams` until it is answered.
+    pub fn admit_open(&self, group: GroupId, streams: usize) -> Answer<Ticket> {
+        let loads = [Load::GroupOpenStreams(group), Load::OpenStreams];
+        self.admit(loads.repeat(streams / STREAMS_IN_PART))
+    }
+
+    /// Refuses if the memory has no room for a tail of so many `streams`.
+    pub fn check_tail(&self, group: GroupId, streams: usize) -> Answer<()> {
+        self.check(&Load::of_tail(group, streams.min(STREAMS_IN_PART)))
+    }
+
     /// Counts a tail of so many `streams`.
-    pub fn admit_tail(&self, reader: PublicKey, streams: usize) -> Answer<Ticket> {
-        self.admit(vec![Load::Tails(reader); streams.div_ceil(TAIL_PART_STREAMS)])
+    pub fn admit_tail(&self, group: GroupId, reader: PublicKey, streams: usize) -> Answer<Ticket> {
+        let own = vec![Load::Tails(reader); streams.div_ceil(TAIL_PART_STREAMS)];
+        self.admit([own, Load::of_tail(group, streams)].concat())
     }
 
     /// Counts a large snapshot against its limits until the transport has let go of it.

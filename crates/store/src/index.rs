@@ -54,6 +54,16 @@ impl Index {
         }
     }
 
+    pub fn remove(&mut self, key: Key) {
+        let Some(slots) = self.spaces.get_mut(&key.space) else { return };
+        let Ok(at) = slots.binary_search_by_key(&key.index, |(index, _)| *index) else { return };
+        let (_, place) = slots.remove(at);
+        if slots.is_empty() {
+            self.spaces.remove(&key.space);
+        }
+        self.note_dead(key.space, place);
+    }
+
     pub fn note_dead(&mut self, space: Space, place: Place) {
         self.dead.entry(place.pack).or_default().insert(space);
     }

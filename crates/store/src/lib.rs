@@ -62,11 +62,13 @@ impl Life {
 /// A value to write.
 pub type Put = (Key, Life, Bytes);
 
-/// Changes that become durable together or not at all. Removals apply before `puts`.
+/// Changes that become durable together or not at all. `puts` apply last.
 #[derive(Debug, Default)]
 pub struct Batch {
     /// Spaces to remove, with all their values.
     pub removals: Vec<Space>,
+    /// Single values to remove. One that is absent is passed over.
+    pub deletions: Vec<Key>,
     /// Values to write. The last one for a key wins.
     pub puts: Vec<Put>,
 }

@@ -23,6 +23,8 @@ use crate::{Batch, Key, Life, Put, Space, Store, StoreError, VALUE_BYTES_MAX, pl
 
 /// Puts that come one by one are gathered until they fill so many packs.
 const GATHERED_PACKS: u64 = 6;
+/// They get packs of their own if they fill this part of one.
+const APART_DIVISOR: u64 = 32;
 
 /// Sizes that may differ from one open of a store to the next.
 #[derive(Clone, Copy, Debug)]
@@ -172,30 +174,36 @@ impl PackStore {
     /// Writes a batch's packs, and then lists them.
     fn write_batch(
         &self,
-        Batch { removals, mut puts }: Batch,
+        Batch { removals, deletions, mut puts }: Batch,
         more: &mut dyn Iterator<Item = Put>,
         begun: &mut Vec<PackId>,
     ) -> io::Result<()> {
-        let (mut written, mut bytes) = (Vec::new(), 0);
+        let (mut written, mut gathered, mut bytes) = (Vec::new(), Vec::new(), 0);
         for put in more {
             bytes += put.2.len() as u64;
-            puts.push(put);
+            gathered.push(put);
             if bytes >= GATHERED_PACKS * u64::from(self.pack_bytes) {
-                written.extend(self.write_packs(std::mem::take(&mut puts), begun)?);
+                written.extend(self.write_packs(std::mem::take(&mut gathered), begun)?);
                 bytes = 0;
             }
+        }
+        // Or erasing one of the batch's own values would copy a whole pack of these.
+        match bytes >= u64::from(self.pack_bytes) / APART_DIVISOR {
+            true => written.extend(self.write_packs(gathered, begun)?),
+            false => puts.extend(gathered),
         }
         written.extend(self.write_packs(puts, begun)?);
         let homes: BTreeSet<_> = begun.iter().map(|id| self.files.home(id.life())).collect();
         homes.into_iter().try_for_each(|home| self.files.sync_directory(home))?;
 
-        let removals = BTreeSet::from_iter(removals);
+        let (removals, deletions) = (BTreeSet::from_iter(removals), BTreeSet::from_iter(deletions));
         let mut ledger = self.ledger.lock();
         let mut next = ledger.manifest().clone();
         {
             let index = self.index.read();
             let removed = removals.iter().flat_map(|space| index.places_in_space(space));
             let keys = written.iter().flat_map(|pack| &pack.entries).map(|(key, _)| *key);
+            let keys = keys.filter(|key| !deletions.contains(key)).chain(deletions.iter().copied());
             let replaced =
                 keys.filter(|key| !removals.contains(&key.space)).filter_map(|key| index.get(key));
             removed.chain(replaced).for_each(|place| next.kill(place));
@@ -205,6 +213,7 @@ impl PackStore {
 
         let mut index = self.index.write();
         removals.iter().for_each(|space| index.remove_space(space));
+        deletions.into_iter().for_each(|key| index.remove(key));
         written.iter().for_each(|pack| index.put(&pack.entries));
         index.retain_packs(ledger.manifest());
         Ok(())

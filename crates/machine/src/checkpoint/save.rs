@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::mem::take;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, LazyLock};
 
 use guildhall_protocol::{GroupId, MapValue, Member, State, StreamId, Time};
@@ -12,7 +13,7 @@ use super::names;
 use super::parts::{List, Parts, cut, list};
 use super::table::{self, rows};
 use super::{
-    ROOT, Root, channels, deposits, leases, losses, orders, plain, retries, seconds,
+    PIECES_FORMAT, ROOT, Root, channels, deposits, leases, losses, orders, plain, retries, seconds,
     spaces_of_stream, spaces_of_tenure,
 };
 use crate::history::{Archive, BlockWriter, Purges, Stream};
@@ -42,6 +43,8 @@ struct Saver<'a> {
     retries: Batch,
     /// More for `tables`, which is made while it is written.
     later: Vec<Box<dyn Iterator<Item = Put> + 'a>>,
+    /// What is left for new bases that could wait, once one has asked.
+    room: Option<u64>,
     saved: Saved,
 }
 
@@ -56,11 +59,10 @@ pub fn save(
 ) -> Result<Saved, StoreError> {
     let (blocks, tables, saved) = (archive.writer(), Batch::default(), Saved::default());
     let (retries, later) = (Batch::default(), Vec::new());
-    let mut saver = Saver { archive, blocks, tables, retries, later, saved };
+    let mut saver = Saver { archive, blocks, tables, retries, later, room: None, saved };
     for (_, old, new) in diff(&last.groups, &view.groups) {
         if let Some(old) = old {
-            let is_heir = |it: &&Arc<Group>| it.tenure.stored_as == old.tenure.stored_as;
-            let heir = view.held(old.id().group).find(is_heir);
+            let heir = with_streams_of(view, old);
             saver.remove_lost(old, heir, new.is_none_or(|new| !is_same_copy(old, new)));
             if !old.tenure.backlog.is_empty() {
                 // Its header holds text, which no later purge would reach there.
@@ -76,11 +78,17 @@ pub fn save(
     let (last, empty) = (Some(last).filter(|_| !rewrite), OrdMap::new());
     for (id, old, _) in diff(last.map_or(&empty, |last| &last.groups), &view.groups) {
         if let Some(new) = view.groups.get(id) {
-            saver.group(old.filter(|old| is_same_copy(old, new)), new, view.time)?;
+            let forerunner = last.and_then(|last| with_streams_of(last, new));
+            let old = old.filter(|old| is_same_copy(old, new));
+            saver.streams(old.or(forerunner), new, old.is_some())?;
+            saver.tenure(old, new, view.time);
         }
     }
+    let flags = [&archive.may_take_pieces, &archive.takes_pieces];
+    let takes_pieces = flags.iter().any(|it| it.load(Ordering::Relaxed));
+    let format = if takes_pieces { PIECES_FORMAT } else { FORMAT.into() };
     let root = (
-        Root { format: FORMAT.into(), mark, time: view.time },
+        Root { format, mark, time: view.time },
         &view.mandates,
         (&view.ticks, &view.lineage, view.vaults.closures),
     );
@@ -115,6 +123,7 @@ pub fn save(
     blocks.batch.removals = tables.removals;
     blocks.batch.puts.extend(tables.puts);
     blocks.commit_with(later.into_iter().flatten().flat_map(seconds::twice))?;
+    archive.takes_pieces.store(takes_pieces, Ordering::Relaxed);
     Ok(saved)
 }
 
@@ -122,6 +131,12 @@ pub fn save(
 /// cannot, nor a stopped one that was reopened under the number and the attempt of another.
 fn is_same_copy(old: &Group, new: &Group) -> bool {
     (old.tenure.arrival, old.tenure.stored_as) == (new.tenure.arrival, new.tenure.stored_as)
+}
+
+/// The copy in `view` whose streams are stored where those of `group` are. A renewal, a rescue, a
+/// reopening and a handoff to a standby all leave them there.
+fn with_streams_of<'a>(view: &'a View, group: &Group) -> Option<&'a Arc<Group>> {
+    view.held(group.id().group).find(|it| it.tenure.stored_as == group.tenure.stored_as)
 }
 
 impl<'a> Saver<'a> {
@@ -151,23 +166,35 @@ impl<'a> Saver<'a> {
         }
     }
 
-    fn group(
+    /// `old` has the streams as they are stored.
+    fn streams(
         &mut self,
         old: Option<&Arc<Group>>,
         new: &'a Group,
-        now: Time,
+        is_same_tenure: bool,
     ) -> Result<(), StoreError> {
         let empty = OrdMap::new();
-        let mut is_changed = old.is_none_or(|old| {
-            !Arc::ptr_eq(&old.tenure, &new.tenure) || !old.homes.rows.ptr_eq(&new.homes.rows)
-        });
-        for (id, old, stream) in diff(old.map_or(&empty, |old| &old.streams), &new.streams) {
-            is_changed |= old.is_none() || stream.is_none();
-            if let Some(stream) = stream.and(new.streams.get(id)) {
+        for (id, old, _) in diff(old.map_or(&empty, |old| &old.streams), &new.streams) {
+            let Some(stream) = new.streams.get(id) else { continue };
+            let is_same = |old: &Arc<Stream>| {
+                let [before, after] = [old, stream].map(|it| (it.head(), it.state().meters.rows()));
+                // A copy that begins to govern ceases to await purges, with no commit.
+                is_same_tenure && before == after
+            };
+            if stream.has_unsaved() || !old.is_some_and(is_same) {
                 self.blocks.has_copy |= new.is_unfinished_copy() && stream.has_unsaved();
                 self.stream(new.id(), old, stream)?;
             }
         }
+        Ok(())
+    }
+
+    fn tenure(&mut self, old: Option<&Arc<Group>>, new: &Group, now: Time) {
+        let is_changed = old.is_none_or(|old| {
+            !Arc::ptr_eq(&old.tenure, &new.tenure)
+                || !old.homes.rows.ptr_eq(&new.homes.rows)
+                || diff(&old.streams, &new.streams).any(|it| it.1.is_none() || it.2.is_none())
+        });
         let [space, retries] = spaces_of_tenure(new.id(), new.tenure.arrival);
         retries::save(
             (&*self.archive.store, &mut self.retries),
@@ -179,7 +206,6 @@ impl<'a> Saver<'a> {
             let header = TenureState { refusals: Refusals::default(), ..(*new.tenure).clone() };
             table::save(self.output(), space, &header, old, |old| tenure_changes(old, new));
         }
-        Ok(())
     }
 
     fn stream(
@@ -188,12 +214,6 @@ impl<'a> Saver<'a> {
         old: Option<&Arc<Stream>>,
         new: &'a Arc<Stream>,
     ) -> Result<(), StoreError> {
-        let is_same = |old: &Arc<Stream>| {
-            old.head() == new.head() && old.state().meters.rows() == new.state().meters.rows()
-        };
-        if !new.has_unsaved() && old.is_some_and(is_same) {
-            return Ok(());
-        }
         let spaces @ [_, space, names, _, listed] = spaces_of_stream(new.space);
         self.archive.save_blocks(new, &mut self.blocks)?;
         self.saved.streams.push((tenure, new.clone()));
@@ -213,7 +233,13 @@ impl<'a> Saver<'a> {
         drop((take(roster), take(bans), take(invites)));
         let header = (header, &new.retries.leaves, &new.state().makers);
         let delta = old.map(|_| || Parts::of(stream_lists(old, new)));
-        if !table::save_delta(self.output(), space, &header, delta) {
+        let (archive, room) = (self.archive, &mut self.room);
+        let take_room = |bytes| {
+            let room = room.get_or_insert_with(|| archive.room_for_state());
+            room.checked_sub(bytes).inspect(|left| *room = *left).is_some()
+        };
+        let output = (&*archive.store, &mut self.tables);
+        if !table::save_delta(output, space, &header, delta, take_room) {
             self.put_rows(new, table::puts(space, 1, cut(stream_lists(None, new))));
         }
         Ok(())

@@ -15,7 +15,7 @@ pub fn second_key(key: Key) -> Key {
 }
 
 /// Has `batch` do to the second copies what it does to the first.
-pub fn double(Batch { removals, puts }: &mut Batch) {
+pub fn double(Batch { removals, puts, .. }: &mut Batch) {
     removals.extend(removals.clone().into_iter().map(second));
     *puts = std::mem::take(puts).into_iter().flat_map(twice).collect();
 }

@@ -42,37 +42,38 @@ pub fn save<T: Copy, Changes: Into<Parts>>(
     changes: impl Fn(Option<T>) -> Changes,
 ) {
     let delta = old.map(|_| || changes(old).into());
-    if !save_delta((store, batch), space, header, delta) {
+    if !save_delta((store, batch), space, header, delta, |_| true) {
         batch.puts.extend(puts(space, 1, changes(None).into().0));
     }
 }
 
 /// The part of [`save`] that builds on what is stored. Unless it returns true, a base must follow.
+/// One that is due is put off unless `take_room` grants the most that it can take.
 pub fn save_delta(
     (store, batch): (&dyn Store, &mut Batch),
     space: Space,
     header: &impl Serialize,
     delta: Option<impl FnOnce() -> Parts>,
+    take_room: impl FnOnce(u64) -> bool,
 ) -> bool {
     batch.puts.extend(puts(space, 0, [encode(header)]));
     let lengths = store.lengths(space, 1..u64::MAX);
     let base = lengths.iter().position(|length| (*length as usize) < PART_BYTES);
     let (base, deltas) = lengths.split_at(base.map_or(lengths.len(), |last| last + 1));
     let stored = |lengths: &[u32]| weight(lengths.iter().map(|length| *length as usize));
-    match delta.filter(|_| !base.is_empty()).map(|delta| delta()) {
-        Some(delta) if !delta.has_rows() => {}
-        Some(Parts(delta))
-            if stored(deltas) + weight(delta.iter().map(Vec::len)) + VALUE_WEIGHT
-                <= stored(base) =>
-        {
-            batch.puts.extend(puts(space, 1 + lengths.len() as u64, delta));
+    if let Some(delta) = delta.filter(|_| !base.is_empty()).map(|delta| delta()) {
+        if !delta.has_rows() {
+            return true;
         }
-        _ => {
-            batch.removals.push(space);
-            return false;
+        let changes = stored(deltas) + weight(delta.0.iter().map(Vec::len)) + VALUE_WEIGHT;
+        // Each value is stored twice.
+        if changes <= stored(base) || !take_room(2 * (stored(base) + changes) as u64) {
+            batch.puts.extend(puts(space, 1 + lengths.len() as u64, delta.0));
+            return true;
         }
     }
-    true
+    batch.removals.push(space);
+    false
 }
 
 /// Of `values`, from the index `first` on.

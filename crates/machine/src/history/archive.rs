@@ -18,7 +18,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
 use super::messages::{Hop, Tally};
-use super::{BLOCK_SLOTS, Block, BlockWriter, Stream, skeleton_key, skeleton_space};
+use super::{BLOCK_SLOTS, Block, BlockWriter, Stream, pieces, skeleton_key, skeleton_space};
 
 const BLOCK_CACHE_BYTES: u64 = 32 << 20;
 const SPAN_CACHE_BYTES: u64 = 16 << 20;
@@ -61,18 +61,24 @@ impl<K> Weighter<K, Span> for BySize {
     }
 }
 
-/// The disk space that blocks go to.
+/// The disk space that a store has.
 pub trait Room: Send + Sync {
     /// The most that one batch of blocks may hold.
     fn step_bytes(&self) -> usize;
     /// Comes before `bytes` of blocks are stored, and fails if they must not be. Blocks.
     fn make_room(&self, store: &dyn Store, bytes: usize, is_copy: bool) -> io::Result<()>;
+    /// How much may be taken to write state anew that is stored already. Blocks.
+    fn room_for_state(&self) -> u64;
 }
 
 pub struct Archive {
     pub store: Arc<dyn Store>,
     /// Asked for room before blocks are written. `None` outside a running replica.
     pub volumes: Option<Arc<dyn Room>>,
+    /// No release that cannot read [pieces] may open this store any more.
+    pub may_take_pieces: AtomicBool,
+    /// The stored checkpoint says so, and such a release would leave its files alone.
+    pub(crate) takes_pieces: AtomicBool,
     /// By key, [`Stream::scrubbed`] and the slots needed, so that no later view finds a block from
     /// before a purge or from before it grew.
     pub(super) blocks: Cache<(Key, u64, u64), Arc<Block>, BySize>,
@@ -107,6 +113,8 @@ impl Archive {
         Self {
             store,
             volumes: None,
+            may_take_pieces: AtomicBool::new(false),
+            takes_pieces: AtomicBool::new(false),
             blocks: Cache::with_weighter(256, sized(BLOCK_CACHE_BYTES), BySize),
             nodes: Cache::new(items(NODE_CACHE_ITEMS)),
             tallies: Cache::new(items(SUMMARY_CACHE_ITEMS)),
@@ -128,8 +136,8 @@ impl Archive {
             self.report_damage(key);
             ReadError::Unreadable
         };
-        match self.store.get(key) {
-            Ok(Some(bytes)) => decode(&bytes).map_err(|_| damaged()),
+        match pieces::read(&*self.store, key) {
+            Ok(Some(block)) => Ok(block),
             Ok(None) => Err(ReadError::Stale),
             Err(StoreError::DamagedValue(_)) => Err(damaged()),
             Err(error) => {
@@ -144,8 +152,8 @@ impl Archive {
         match self.load(key) {
             // A backup that has lost a whole file does not list its blocks.
             Err(error) if error == ReadError::Stale || self.is_lost(key) => {
-                let skeleton = self.store.get(skeleton_key(key)).ok().flatten();
-                skeleton.and_then(|bytes| decode(&bytes).ok()).ok_or(error)
+                let skeleton = pieces::read(&*self.store, skeleton_key(key)).ok().flatten();
+                skeleton.map(|it| pieces::fill(&*self.store, key, it)).ok_or(error)
             }
             loaded => loaded,
         }
@@ -187,7 +195,9 @@ impl Archive {
 
     /// Whether no later read will give this block. Blocks.
     pub fn is_lost(&self, key: Key) -> bool {
-        self.store.lengths(key.space, key.index..key.index + 1) == [0] || self.store.is_spoilt(key)
+        self.store.lengths(key.space, key.index..key.index + 1) == [0]
+            || self.store.is_spoilt(key)
+            || pieces::has_lost_any(&*self.store, key)
     }
 
     /// Rises whenever a purge passes over a lost block, which makes earlier copies of that too old to store.
@@ -204,7 +214,7 @@ impl Archive {
     }
 
     pub fn report_damage(&self, key: Key) {
-        if let Entry::Vacant(new) = self.damaged.lock().entry(key) {
+        if let Entry::Vacant(new) = self.damaged.lock().entry(pieces::block_of(key)) {
             new.insert(false);
             tracing::warn!("a stored value is damaged, and will be replaced");
             self.damage_found.wake();
@@ -284,6 +294,8 @@ impl Archive {
         if stream.open.is_large() {
             unsaved.insert(last, Arc::new(stream.open.block()));
         }
+        let has_pieces =
+            stream.open.is_long() && !writer.is_newest && self.takes_pieces.load(Ordering::Relaxed);
         let is_stored = |index: &u64| (*index < last || has_last) && !unsaved.contains_key(index);
         for index in stream.purges.pending_blocks().filter(is_stored) {
             match load(index).map(|block| block.purged(group, id, &stream.purges)) {
@@ -295,14 +307,22 @@ impl Archive {
             }
         }
         for (index, block) in unsaved {
+            let in_pieces = has_pieces && index == last;
+            let purged = |it: Arc<Block>| it.purged(group, id, &stream.purges).map_or(it, Arc::new);
+            if in_pieces
+                && block.left_out > 0
+                && !stream.purges.meet(block.start()..block.start() + block.left_out)
+                && writer.append(key(index), (group, id), &purged(block.clone()))?
+            {
+                continue;
+            }
             let stored = (merges && self.has(key(index))).then(|| load(index)).transpose()?;
             let block = Self::complete(block, || stored.clone().map_or_else(|| load(index), Ok))?;
-            let block = stored.map(|stored| Arc::new(block.merged(&stored))).unwrap_or(block);
-            writer.put(
-                key(index),
-                (group, id),
-                block.purged(group, id, &stream.purges).as_ref().unwrap_or(&block),
-            )?;
+            let block = purged(stored.map(|it| Arc::new(block.merged(&it))).unwrap_or(block));
+            match in_pieces {
+                true => writer.put_first_piece(key(index), (group, id), &block)?,
+                false => writer.put(key(index), (group, id), &block)?,
+            }
         }
         Ok(())
     }
@@ -328,6 +348,11 @@ impl Archive {
         self.volumes.as_ref().is_none_or(fits)
     }
 
+    /// See [`Room::room_for_state`].
+    pub fn room_for_state(&self) -> u64 {
+        self.volumes.as_ref().map_or(u64::MAX, |it| it.room_for_state())
+    }
+
     /// Applies the pending purges of `stream` to those of its full blocks that can be read from the
     /// store, and adds none. It only makes room: no erasure rests on it.
     pub fn shrink(&self, stream: &Stream, writer: &mut BlockWriter<'_>) -> Result<(), StoreError> {
@@ -347,7 +372,11 @@ impl Archive {
     /// The bytes of a stream's blocks, stored or not. Reads no file.
     pub fn size_of(&self, stream: &Stream) -> u64 {
         let spaces = [stream.space, skeleton_space(stream.space)].into_iter();
-        let stored = spaces.flat_map(|space| self.store.lengths(space, 0..stream.stored_blocks()));
+        let blocks = stream.stored_blocks();
+        let stored = spaces.flat_map(|space| {
+            let last = Key { space, index: blocks.saturating_sub(1) };
+            [self.store.lengths(space, 0..blocks), pieces::lengths(&*self.store, last)].concat()
+        });
         stored.map(u64::from).sum::<u64>() + stream.unsaved_bytes() as u64
     }
 }

@@ -10,6 +10,7 @@ mod messages;
 mod missing;
 mod open_block;
 mod page;
+mod pieces;
 mod purges;
 mod reader;
 mod retries;

@@ -132,6 +132,11 @@ impl OpenBlock {
         self.bytes() > HELD_BYTES_MAX || self.authored_bytes > AUTHORED_BYTES_MAX
     }
 
+    /// Whether it is worth storing in [pieces](super::pieces).
+    pub fn is_long(&self) -> bool {
+        self.left_out_bytes + self.bytes() > HELD_BYTES_MAX
+    }
+
     /// Lets go of the slots that a checkpoint of `saved`, an earlier version, has stored as a block.
     pub fn forget(&mut self, saved: &Self) {
         if saved.is_large() && saved.opening.position == self.opening.position {

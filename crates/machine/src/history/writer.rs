@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use guildhall_protocol::{GroupId, StreamId, encode};
 use guildhall_store::{Batch, Key, Life, Put, StoreError};
 
+use super::pieces::{self, List};
 use super::{Archive, BLOCK_SLOTS, Block, ReadError, skeleton_key};
 
 impl Archive {
@@ -49,6 +50,57 @@ impl BlockWriter<'_> {
         Ok(())
     }
 
+    /// As [`Self::put`], for a block that [`Self::append`] is to add to.
+    pub(super) fn put_first_piece(
+        &mut self,
+        key: Key,
+        names: (GroupId, StreamId),
+        block: &Block,
+    ) -> Result<(), StoreError> {
+        if block.lost_texts() > 0 || block.slots.count() == BLOCK_SLOTS {
+            return self.put(key, names, block);
+        }
+        self.write_if_full()?;
+        [key, skeleton_key(key)].into_iter().for_each(|key| self.remove_pieces(key));
+        self.push_pieces(key, names, block, [(); 2].map(|()| List::new(block.opening.clone())));
+        Ok(())
+    }
+
+    /// Adds the slots of `block`, if the store has just those that it leaves out, and in pieces.
+    pub(super) fn append(
+        &mut self,
+        key: Key,
+        names: (GroupId, StreamId),
+        block: &Block,
+    ) -> Result<bool, StoreError> {
+        self.write_if_full()?;
+        let list = |key| List::ending_at(&*self.archive.store, key, block.left_out);
+        match [key, skeleton_key(key)].map(list) {
+            [Some(own), Some(skeletons)] if block.lost_texts() == 0 => {
+                self.push_pieces(key, names, block, [own, skeletons]);
+                Ok(true)
+            }
+            _ => Ok(false),
+        }
+    }
+
+    fn push_pieces(
+        &mut self,
+        key: Key,
+        names: (GroupId, StreamId),
+        block: &Block,
+        [own, skeletons]: [List; 2],
+    ) {
+        let skeleton = block.skeleton(names);
+        self.bytes += block.slots.0.len() + skeleton.slots.0.len();
+        own.append(&mut self.batch, (key, Life::Changing), &block.slots);
+        skeletons.append(&mut self.batch, (skeleton_key(key), Life::Second), &skeleton.slots);
+    }
+
+    fn remove_pieces(&mut self, key: Key) {
+        pieces::remove(&*self.archive.store, &mut self.batch, key);
+    }
+
     /// Makes the skeleton of a stored block anew, if that can be read.
     pub fn put_skeleton(&mut self, key: Key, names: (GroupId, StreamId)) -> Result<(), StoreError> {
         self.write_if_full()?;
@@ -73,6 +125,7 @@ impl BlockWriter<'_> {
             Life::Apart => Life::Second,
             _ => Life::Changing,
         };
+        self.remove_pieces(key);
         self.batch.puts.push((key, life, encode(block).into_boxed_slice().into()));
     }
 
@@ -108,6 +161,7 @@ impl BlockWriter<'_> {
     /// A hole is an empty value, which reads as damaged.
     pub(super) fn put_hole(&mut self, key: Key) {
         self.archive.holes_written.fetch_add(1, Ordering::SeqCst);
+        [key, skeleton_key(key)].into_iter().for_each(|key| self.remove_pieces(key));
         self.batch.puts.push((key, Life::Sealed, <_>::default()));
         self.batch.puts.push((skeleton_key(key), Life::Apart, <_>::default()));
     }

@@ -111,7 +111,7 @@ impl Part {
             None => self.store.spaces(),
         };
         self.archive.damaged().into_iter().for_each(|key| self.archive.mended(key));
-        self.store.commit(Batch { removals, puts: Vec::new() })
+        self.store.commit(Batch { removals, ..Batch::default() })
     }
 
     /// Whether the stored state is other than `view` has it, so that no checkpoint can build on it.

@@ -1,5 +1,6 @@
 use std::iter::repeat_n;
 
+use guildhall_log::Machine as _;
 use guildhall_machine::{Command, Manifest};
 use guildhall_protocol::{Content, encode};
 use guildhall_testhost::SeededRandom;
@@ -132,4 +133,43 @@ fn one_more_refusal_does_not_rewrite_the_others() {
     let before = encode(&rig.view().groups[&rig.id].tenure);
     rig.restart();
     assert!(encode(&rig.view().groups[&rig.id].tenure) == before);
+}
+
+#[test]
+fn a_checkpoint_writes_only_the_new_messages_of_unfinished_blocks() {
+    const BYTES: usize = 40_000;
+    let mut rig = Rig::new();
+    let circles = [(); 4].map(|()| rig.circle(owner()));
+    let round = |rig: &mut Rig| {
+        circles.iter().for_each(|circle| rig.write(*circle, [(owner(), message(BYTES))]));
+        rig.checkpoint();
+    };
+    (0..40).for_each(|_| round(&mut rig));
+    let before = rig.state.archive.store.size();
+    let cost = rig.measure("a round", |rig| {
+        circles.iter().for_each(|circle| rig.write(*circle, [(owner(), message(BYTES))]));
+        rig.save();
+    });
+    let new = (circles.len() * BYTES) as u64;
+    assert!(cost.written < new + new / 4 && cost.peak < 2 * MIB, "K2601");
+    assert!(rig.state.archive.store.size() < before + 2 * new);
+    let slots = |rig: &Rig| Vec::from_iter((0..42).map(|at| rig.slot(circles[0], at)));
+    let unfinished = slots(&rig);
+    rig.restart();
+    (0..30).for_each(|_| round(&mut rig));
+    assert!(slots(&rig) == unfinished);
+}
+
+#[test]
+fn a_log_waits_for_a_checkpoint_that_its_writes_have_outrun() {
+    let mut rig = Rig::with_memory(32 * MIB);
+    let (wide, mut bytes) = (rig.group_wide(), 0);
+    rig.is_saving_held = true;
+    while !rig.machine.awaits_checkpoint() {
+        rig.write(wide, [(owner(), message(4000))]);
+        bytes += 4000;
+        assert!(bytes < 6 * MIB, "K2601");
+    }
+    rig.checkpoint();
+    assert!(bytes > 4 * MIB && !rig.machine.awaits_checkpoint());
 }

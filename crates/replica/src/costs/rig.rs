@@ -2,17 +2,19 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use guildhall_host::SystemDisk;
+use guildhall_host::{Host, SystemDisk};
 use guildhall_log::Machine as _;
-use guildhall_machine::history::{Archive, Reach, Reader, Stream};
-use guildhall_machine::{Command, Known, Outcome, TenureId, View, Write, Written};
+use guildhall_machine::history::{Archive, Reach, Reader, Room, Stream};
+use guildhall_machine::{Command, Known, Outcome, SourceStep, TenureId, View, Write, Written};
 use guildhall_protocol::limits::ENTRIES_MAX;
 use guildhall_protocol::{
-    Addressed, Annex, Chain, Charter, Content, Entry, Genesis, InviteTerms, Policy, Positions,
-    Profile, PublicKey, RECORD_VERSION, Refusal, Signature, Slot, StreamId, Time,
+    Addressed, Annex, Card, Chain, Charter, Content, Entry, Genesis, InviteTerms, Policy,
+    Positions, Profile, PublicKey, RECORD_VERSION, Refusal, Signature, Slot, StreamId, Succession,
+    Time,
 };
-use guildhall_store::PackStore;
+use guildhall_store::{PackStore, Store};
 use guildhall_testhost::World;
 use tempfile::TempDir;
 use tokio::runtime::{Builder, Runtime};
@@ -29,6 +31,9 @@ pub struct Rig {
     pub now: Time,
     /// How far ahead the entries' deadlines lie.
     pub lifetime_s: Time,
+    /// No checkpoint comes by itself.
+    pub is_saving_held: bool,
+    pub room: Arc<StateRoom>,
     template: Entry,
     salts: u128,
     directory: TempDir,
@@ -66,12 +71,35 @@ pub fn purge(range: Positions) -> Content {
     Content::Purge { ranges: Vec::from([range]) }
 }
 
-fn open(directory: &TempDir, runtime: &Runtime) -> (Machine, Arc<ShardState>) {
+/// A disk that takes all history, and so much of state that is written anew.
+pub struct StateRoom(pub AtomicU64);
+
+impl Room for StateRoom {
+    fn step_bytes(&self) -> usize {
+        usize::MAX
+    }
+
+    fn make_room(&self, _: &dyn Store, _: usize, _: bool) -> std::io::Result<()> {
+        Ok(())
+    }
+
+    fn room_for_state(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
+fn open(
+    directory: &TempDir,
+    runtime: &Runtime,
+    room: &Arc<StateRoom>,
+    memory_bytes: u64,
+) -> (Machine, Arc<ShardState>) {
     let _inside = runtime.enter();
     let store = PackStore::open(Arc::new(SystemDisk), directory.path(), directory.path()).unwrap();
-    let archive = Archive::new(Arc::new(store));
+    let mut archive = Archive::new(Arc::new(store));
+    archive.volumes = Some(room.clone());
     let (view, mark) = guildhall_machine::load(&archive).unwrap();
-    let host = World::new(1).node("rig:0").start(None);
+    let host = Host { memory_bytes, ..World::new(1).node("rig:0").start(None) };
     let state = Arc::new(ShardState::new(
         host,
         Arc::new(config()),
@@ -85,9 +113,15 @@ fn open(directory: &TempDir, runtime: &Runtime) -> (Machine, Arc<ShardState>) {
 
 impl Rig {
     pub fn new() -> Self {
+        Self::with_memory(16 << 30)
+    }
+
+    pub fn with_memory(memory_bytes: u64) -> Self {
         let runtime = Builder::new_current_thread().enable_time().start_paused(true).build();
         let (runtime, directory) = (runtime.unwrap(), TempDir::new().unwrap());
-        let ((machine, state), id) = (open(&directory, &runtime), TenureId::current(&chain()));
+        let room = Arc::new(StateRoom(u64::MAX.into()));
+        let ((machine, state), id) =
+            (open(&directory, &runtime, &room, memory_bytes), TenureId::current(&chain()));
         let template =
             Entry::sign(&key(OWNER), id.group, StreamId::ZERO, [0; 16], 0, Content::Leave);
         let (now, salts, files) = (1_000_000, 0, BTreeMap::new());
@@ -97,6 +131,8 @@ impl Rig {
             id,
             now,
             lifetime_s: 0,
+            is_saving_held: false,
+            room,
             template,
             salts,
             directory,
@@ -133,7 +169,8 @@ impl Rig {
         let outcome = self.machine.apply(self.now, command.encode());
         self.machine.publish();
         self.state.comparison.sample.lock().take();
-        if self.runtime.block_on(async { self.machine.wants_checkpoint() }) {
+        if !self.is_saving_held && self.runtime.block_on(async { self.machine.wants_checkpoint() })
+        {
             self.checkpoint();
         }
         outcome
@@ -246,8 +283,23 @@ impl Rig {
         );
     }
 
-    /// Saves a checkpoint, and does the rewriting that follows it.
-    pub fn checkpoint(&mut self) {
+    /// Begins the next tenure on this server.
+    pub fn renew(&mut self) {
+        let (server, tenure) = (key(SERVER), self.view().groups[&self.id].tenure.clone());
+        let order = key(OWNER).sign(tenure.chain.order(server.public()));
+        let (key, salt) = (key(100 + self.id.number as u8), self.salt());
+        let succession = server.sign(Succession { order: order.clone(), key: key.public() });
+        let (hint, name, extensions) = (config().hint(), String::new(), <_>::default());
+        let card = server.sign(Card { hint, serial: 1, name, web: None, extensions });
+        let begin = SourceStep::Begin { order, target: config().hint() };
+        for step in [begin, SourceStep::Renew { key, succession, card, salt }] {
+            let command = Command::Source { tenure: self.id, attempt: tenure.attempt + 1, step };
+            assert!(matches!(self.apply(&command), Outcome::Done));
+        }
+        self.id = self.id.next();
+    }
+
+    pub fn save(&mut self) {
         let saved = self.runtime.block_on(async { self.machine.checkpoint(Vec::new()).await });
         saved.unwrap();
         self.runtime.block_on(async {
@@ -256,6 +308,11 @@ impl Rig {
             tokio::task::yield_now().await;
         });
         self.note_files();
+    }
+
+    /// Saves a checkpoint, and does the rewriting that follows it.
+    pub fn checkpoint(&mut self) {
+        self.save();
         self.state.checkpoints.erase(&self.state.archive).unwrap();
         self.note_files();
         self.state.archive.store.tidy().unwrap();
@@ -269,9 +326,16 @@ impl Rig {
         }
     }
 
+    pub fn has_on_disk(&self, text: &[u8]) -> bool {
+        let files = std::fs::read_dir(self.directory.path()).unwrap();
+        let mut files = files.map(|file| std::fs::read(file.unwrap().path()).unwrap());
+        files.any(|bytes| bytes.windows(text.len()).any(|it| it == text))
+    }
+
     /// Starts again from the last checkpoint.
     pub fn restart(&mut self) {
-        (self.machine, self.state) = open(&self.directory, &self.runtime);
+        (self.machine, self.state) =
+            open(&self.directory, &self.runtime, &self.room, self.state.host.memory_bytes);
         self.note_files();
     }
 

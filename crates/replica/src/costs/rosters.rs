@@ -78,3 +78,51 @@ fn a_row_takes_under_100_bytes_with_its_indexes() {
     let each = (bytes + group.circles.map_bytes()) / u64::from(3 * COUNT);
     assert!((60..100).contains(&each), "{each}");
 }
+
+#[test]
+fn a_renewal_does_not_rewrite_the_roster() {
+    let mut rig = Rig::new();
+    rig.admit(1..MEMBERS);
+    name(&mut rig, 1..MEMBERS, "first");
+    circle_of(&mut rig, 1..2000);
+    // The retries of those entries, which are a tenure's own, expire.
+    rig.now += 1;
+    rig.write(rig.group_wide(), [(owner(), message(1))]);
+    rig.checkpoint();
+    let before = rows(&rig);
+    let cost = rig.measure("a renewal", |rig| {
+        rig.renew();
+        rig.checkpoint();
+    });
+    assert!(cost.written < 1024 * KIB, "K2602");
+    rig.restart();
+    assert!(rows(&rig) == before);
+}
+
+#[test]
+fn a_roster_is_written_anew_only_once_there_is_room_and_is_erased_from_meanwhile() {
+    const COUNT: u32 = 10_000;
+    let mut rig = Rig::new();
+    let wide = rig.group_wide();
+    let table = guildhall_machine::spaces_of_stream(rig.stream(wide).space)[1];
+    let values = |rig: &Rig| rig.state.archive.store.lengths(table, 0..u64::MAX).len();
+    rig.admit(1..COUNT);
+    rig.checkpoint();
+    rig.room.0.store(100 * KIB, Ordering::Relaxed);
+    // As after damage. Its changes also come to outweigh it.
+    rig.state.checkpoints.rewrite.store(true, Ordering::Relaxed);
+    for word in ["first", "second", "third"] {
+        let before = values(&rig);
+        name(&mut rig, 1..COUNT, word);
+        rig.retract(wide, rig.stream(wide).size() - 1);
+        rig.checkpoint();
+        assert!(values(&rig) > before, "K2602: it takes room that is not there");
+        assert!(!rig.has_on_disk(format!("{word} {}", COUNT - 1).as_bytes()));
+    }
+    rig.room.0.store(u64::MAX, Ordering::Relaxed);
+    rig.checkpoint();
+    assert!(values(&rig) == 2 && !rig.state.checkpoints.rewrite.load(Ordering::Relaxed));
+    let before = rows(&rig);
+    rig.restart();
+    assert!(rows(&rig) == before);
+}

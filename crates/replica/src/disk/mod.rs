@@ -6,6 +6,7 @@ mod inodes;
 mod pairing;
 mod reading;
 mod stamps;
+mod unsaved;
 mod usage;
 mod volumes;
 
@@ -14,5 +15,6 @@ pub use chores::Chores;
 pub use pairing::Pair;
 pub use reading::{Floor, Peer, Reading, SCARCE_DIVISOR, Voters};
 pub use stamps::{Contents, Stamp};
+pub use unsaved::{Unsaved, Writer};
 pub use usage::Usage;
 pub use volumes::Volumes;

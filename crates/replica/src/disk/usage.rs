@@ -14,6 +14,7 @@ pub struct Usage {
     pub(crate) saved_bytes: AtomicU64,
     /// What the tenures' own commits take until they are stored.
     pub(crate) authored_bytes: AtomicU64,
+    pub(crate) unsaved: super::Unsaved,
     pub(crate) is_failing: AtomicBool,
     pub(crate) sits_out: AtomicBool,
     pub(crate) changed: Notify,

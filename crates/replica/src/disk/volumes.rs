@@ -162,6 +162,13 @@ impl Room for Volumes {
         }
         Ok(())
     }
+
+    /// All logs may ask at once. A little is always granted, since a new base can also free room.
+    fn room_for_state(&self) -> u64 {
+        let Ok((volume, _)) = self.measure(&self.directories[0]) else { return 0 };
+        let little = (volume.free_bytes / 4).min(self.step_bytes() as i64);
+        (volume.free_bytes - volume.reserve_bytes).max(little).max(0) as u64 / self.logs as u64
+    }
 }
 
 fn reserve_of(total_bytes: u64) -> i64 {

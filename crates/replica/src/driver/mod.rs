@@ -13,13 +13,14 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use guildhall_flow::SWEEP_PERIOD;
-use guildhall_machine::{Changes, Command, Outcome, Saved, TenureId, Undo, View, period};
+use guildhall_machine::{Changes, Command, Outcome, Saved, TenureId, Undo, View, Write, period};
 use guildhall_protocol::limits::DEADLINE_S_MAX;
-use guildhall_protocol::{GroupId, StreamId, Time, encode};
+use guildhall_protocol::{Content, GroupId, StreamId, Time, encode};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use self::deferred::Deferred;
+use crate::disk::Writer;
 use crate::shard_state::ShardState;
 
 /// A checkpoint is due after about this much log, or four times the last one's states, if more.
@@ -85,9 +86,18 @@ impl Machine {
         }
         self.bytes_since += self.deferred.apply_before(&command, &mut self.view, &mut self.changes);
         self.bytes_since += logged.len();
+        if let Command::Write { tenure, writes, .. }
+        | Command::WriteWithContact { tenure, writes, .. } = &command
+            && let Some(longest) = writes.iter().max_by_key(|it| text_bytes(it))
+        {
+            let writer = Writer::of(tenure.group, longest.addressed.stream);
+            self.state.usage.unsaved.add(writer, logged.len());
+        }
         self.view.replay_as(format);
         if format < guildhall_machine::FORMAT {
             self.state.has_earlier_commands.store(true, Ordering::Relaxed);
+        } else if format > guildhall_machine::FORMAT {
+            self.state.archive.may_take_pieces.store(true, Ordering::Relaxed);
         }
         if period(time) != period(self.view.time) && self.deferred.is_empty() {
             let sample = (period(time), Arc::new(self.view.clone()));
@@ -131,6 +141,13 @@ impl Machine {
                 }
             }
         }
+    }
+}
+
+fn text_bytes(write: &Write) -> usize {
+    match &write.addressed.entry.content {
+        Content::Message { body, .. } => body.len(),
+        _ => 0,
     }
 }
 
@@ -212,6 +229,7 @@ impl guildhall_log::Machine for Machine {
         let due_bytes =
             (self.state.host.buffer_bytes(CHECKPOINT_BYTES as u64) as usize).max(4 * state_bytes);
         self.bytes_since >= due_bytes - due_bytes / 8 * (self.state.config.replica % 4)
+            || self.state.usage.unsaved.bytes() >= self.state.written_bytes_max()
             || 2 * self.unsaved_authored_bytes() >= self.state.authored_bytes_max()
             || self.has_many_ranges
             || self.state.copies_need_checkpoint(&self.view)
@@ -224,6 +242,7 @@ impl guildhall_log::Machine for Machine {
     fn awaits_checkpoint(&self) -> bool {
         self.saving_authored_bytes + self.unsaved_authored_bytes()
             >= self.state.authored_bytes_max()
+            || self.state.writes_await_checkpoint()
     }
 
     fn awaits_erasure(&self) -> bool {
@@ -242,6 +261,7 @@ impl guildhall_log::Machine for Machine {
         (self.saved_at, self.bytes_since) = (Instant::now(), 0);
         self.saving_authored_bytes += self.unsaved_authored_bytes();
         (self.authored_bytes, self.changes.authored_bytes) = (0, 0);
+        self.state.usage.unsaved.begin_checkpoint();
         let (state, threads) = (self.state.clone(), self.state.host.threads.clone());
         let applied_bytes = state.usage.applied_bytes();
         let save = move || {
@@ -267,6 +287,7 @@ impl guildhall_log::Machine for Machine {
             .extend(streams.iter().map(|(id, it)| ((id.group, it.tip().stream()), view.time)));
         self.view.forget_copies(&view);
         (self.has_many_ranges, self.saving_authored_bytes) = (false, 0);
+        self.state.usage.unsaved.checkpoint_saved();
         self.publish();
         self.state.checkpoints.checkpointed(&self.state.archive, to_erase);
         let old = std::mem::replace(&mut self.saved, Arc::new(view));

@@ -124,8 +124,8 @@ impl Traffic {
         let mut random = SmallRng::seed_from_u64(seed);
         let streams: BTreeSet<_> = (0..draws).map(|_| draw_stream(&mut random)).collect();
         Batch {
-            removals: Vec::new(),
             puts: streams.into_iter().map(|stream| self.state(stream)).collect(),
+            ..Batch::default()
         }
     }
 
@@ -142,7 +142,7 @@ impl Traffic {
     pub fn purge_batch(&self, purge: Purge) -> Batch {
         let blocks = self.blocks().filter(|block| self.purge_of(*block) == Some(purge));
         let puts = blocks.map(|block| (key(block), Life::Sealed, self.value(block, true)));
-        Batch { removals: Vec::new(), puts: puts.collect() }
+        Batch { puts: puts.collect(), ..Batch::default() }
     }
 
     /// The size of all blocks, and of a state for every stream.

@@ -18,7 +18,7 @@ fn a_commit_costs_the_same_however_many_spaces_it_touches() {
             (Key { space: space.to_be_bytes(), index: 0 }, life, Bytes::from("value"))
         });
         let before = disk.changes();
-        store.commit(Batch { removals: Vec::new(), puts: puts.collect() }).unwrap();
+        store.commit(Batch { puts: puts.collect(), ..Batch::default() }).unwrap();
         assert_eq!(store.spaces().len() as u128, spaces);
         (disk.changes() - before, disk.image().files.len())
     };

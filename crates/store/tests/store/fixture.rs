@@ -30,7 +30,8 @@ pub fn changing(space: u8, index: u64, text: &str) -> Put {
 }
 
 pub fn batch(removals: &[u8], puts: &[Put]) -> Batch {
-    Batch { removals: removals.iter().map(|space| [*space; 16]).collect(), puts: puts.to_vec() }
+    let removals = removals.iter().map(|space| [*space; 16]).collect();
+    Batch { removals, puts: puts.to_vec(), ..Batch::default() }
 }
 
 pub fn open_in(disk: Arc<dyn Disk>, sealed_directory: &str) -> Result<PackStore, StoreError> {
@@ -54,7 +55,9 @@ pub struct Model(pub BTreeMap<Key, Bytes>);
 
 impl Model {
     pub fn apply(&mut self, batch: &Batch) {
-        self.0.retain(|key, _| !batch.removals.contains(&key.space));
+        self.0.retain(|key, _| {
+            !batch.removals.contains(&key.space) && !batch.deletions.contains(key)
+        });
         self.0.extend(batch.puts.iter().map(|(key, _, value)| (*key, value.clone())));
     }
 

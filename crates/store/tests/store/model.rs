@@ -1,7 +1,7 @@
 //! Any sequence of calls leaves the store equal to a plain map.
 
 use bytes::Bytes;
-use guildhall_store::{Life, Store};
+use guildhall_store::{Batch, Life, Store};
 use guildhall_testhost::{MemoryDisk, WriteFault};
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -10,8 +10,8 @@ use crate::fixture::*;
 
 #[derive(Clone, Debug)]
 enum Step {
-    /// Spaces to remove, and each put's space, index, life and padding.
-    Commit(Vec<u8>, Vec<(u8, u64, Life, usize)>),
+    /// Spaces and values to remove, and each put's space, index, life and padding.
+    Commit(Vec<u8>, Vec<(u8, u64)>, Vec<(u8, u64, Life, usize)>),
     Erase,
     EraseSpace(u8),
     Tidy,
@@ -23,9 +23,10 @@ fn step() -> impl Strategy<Value = Step> {
     let life = prop_oneof![Just(Life::Sealed), Just(Life::Changing)];
     let padding = prop_oneof![9 => 0..20usize, 1 => 100..200usize];
     let removals = prop_oneof![5 => Just(Vec::new()), 1 => vec(0..SPACES, 1..3)];
+    let deletions = vec((0..SPACES, 0..INDEXES), 0..6);
     let puts = vec((0..SPACES, 0..INDEXES, life, padding), 0..12);
     prop_oneof![
-        10 => (removals, puts).prop_map(|(removals, puts)| Step::Commit(removals, puts)),
+        10 => (removals, deletions, puts).prop_map(|it| Step::Commit(it.0, it.1, it.2)),
         1 => Just(Step::Erase),
         2 => (0..SPACES).prop_map(Step::EraseSpace),
         2 => Just(Step::Tidy),
@@ -56,14 +57,16 @@ proptest! {
                 disk.fail_writes(kind, after, 1);
             }
             let result = match &step {
-                Step::Commit(removals, puts) => {
+                Step::Commit(removals, deletions, puts) => {
                     let puts = puts.iter().map(|&(space, index, life, padding)| {
                         let marker = format!("<{space} value {}>", markers.len());
                         markers.push(marker.clone());
                         (key(space, index), life, Bytes::from(marker + &".".repeat(padding)))
                     });
                     let puts: Vec<_> = puts.collect();
-                    store.commit(batch(removals, &puts)).map(|()| model.apply(&batch(removals, &puts)))
+                    let deletions = deletions.iter().map(|&(space, index)| key(space, index));
+                    let all = || Batch { deletions: deletions.clone().collect(), ..batch(removals, &puts) };
+                    store.commit(all()).map(|()| model.apply(&all()))
                 }
                 Step::Erase => store.erase(),
                 Step::EraseSpace(space) => store.erase_spaces(&[[*space; 16]].into()),

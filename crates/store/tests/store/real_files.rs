@@ -18,7 +18,7 @@ fn key(index: u64) -> Key {
 
 fn put(store: &PackStore, values: &[(u64, &'static str)]) {
     let puts = values.iter().map(|&(index, text)| (key(index), Life::Sealed, Bytes::from(text)));
-    store.commit(Batch { removals: Vec::new(), puts: puts.collect() }).unwrap();
+    store.commit(Batch { puts: puts.collect(), ..Batch::default() }).unwrap();
 }
 
 fn holds_text(directory: &Path, text: &str) -> bool {

@@ -207,7 +207,7 @@ fn a_warrant_in_a_block_that_was_damaged_at_an_upgrade_is_found_once_that_is_men
         let puts = vec![(key, Life::Sealed, bytes.into())];
         // An earlier release stored no skeletons.
         let removals = vec![crate::history::skeleton_space(key.space)];
-        archive.store.commit(Batch { removals, puts }).unwrap();
+        archive.store.commit(Batch { removals, puts, ..Batch::default() }).unwrap();
     };
     put(Vec::new());
     stream.recall_indexes(&archive);

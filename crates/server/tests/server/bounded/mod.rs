@@ -30,3 +30,4 @@ pub mod sockets;
 pub mod switch_costs;
 pub mod trunk_bytes;
 pub mod unsent_pages;
+pub mod working_memory;

@@ -28,6 +28,7 @@ mod lost_erasures;
 pub mod lost_foundings;
 pub mod lost_sources;
 mod orders;
+pub mod pieces;
 pub mod read_errors;
 pub mod recovery;
 pub mod refills;
