@@ -2,11 +2,17 @@
 
 use std::sync::Arc;
 
-use guildhall_protocol::limits::{PURGE_POSITIONS_MAX, RECENT_S};
-use guildhall_protocol::{Addressed, Meter, Refusal, StreamId, Time};
+use guildhall_protocol::limits::{CHANNELS_MAX, PURGE_POSITIONS_MAX, RECENT_S};
+use guildhall_protocol::{
+    Addressed, ChannelChange, Content, Entry, Meter, Meters, Refusal, Role, StreamId, Time,
+};
 
 use crate::history::Stream;
 use crate::{Group, Write};
+
+/// Nothing removes a channel. So in a guarded group a moderator makes at most so many in a day, and
+/// leaves as many places on the list to the owner.
+const MODERATORS_CHANNELS_MAX: u32 = 100;
 
 impl Stream {
     /// Whether it is a circle with no member.
@@ -32,6 +38,35 @@ impl Group {
     /// Those that are listed, and not here.
     pub(crate) fn missing_channels(&self) -> impl Iterator<Item = StreamId> {
         self.listed_channels().filter(|id| !self.streams.contains_key(id))
+    }
+
+    /// Lets go of who was a member or a moderator when. Only a first copy needs that, since it takes
+    /// one stream after another. After a whole cut, each commit cites that cut or something later.
+    pub(crate) fn forget_past(&mut self) {
+        let id = self.id().group.stream();
+        if self.streams.get(&id).is_some_and(|wide| !wide.state().channels.past.is_empty())
+            && let Some(wide) = self.streams.get_mut(&id)
+        {
+            Arc::make_mut(wide).forget_past();
+        }
+    }
+
+    /// The group-wide meters with `entry` counted, if it is a new channel that counts against its author.
+    pub(crate) fn count_channel(
+        &self,
+        entry: &Entry,
+        now: Time,
+    ) -> Result<Option<Meters>, Refusal> {
+        let Content::Channel(ChannelChange::Create { .. }) = entry.content else { return Ok(None) };
+        let is_moderator = self.member(&entry.author).is_some_and(|it| it.role == Role::Moderator);
+        let state = self.group_wide().map(|wide| wide.state());
+        let Some(state) = state.filter(|it| is_moderator && it.settings.rules.guarded) else {
+            return Ok(None);
+        };
+        let (mut meters, most) = (state.meters.clone(), MODERATORS_CHANNELS_MAX);
+        let fits = state.channels.rows.len() + u64::from(most) < CHANNELS_MAX as u64
+            && meters.spend(Meter::new_channels(entry.author), 1, most, now).is_ok();
+        if fits { Ok(Some(meters)) } else { Err(Refusal::Guarded) }
     }
 
     /// A moderator has one allowance of old purges for the group-wide stream and all channels. Each

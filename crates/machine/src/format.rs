@@ -25,6 +25,10 @@ const VERSIONED: u8 = 0xff;
 /// those are applied without it.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Rule {
+    /// In a guarded group a moderator makes only so many channels.
+    ChannelAllowances,
+    /// Only a first copy keeps who was a member when. Any other judges a channel's commits as of its last cut or later.
+    PastsEndWithCuts,
     /// Refusals are counted against their senders, and one that time can mend is not kept.
     CountedRefusals,
     /// Bans, invites, a user's circles in a copy, and copies have limits.
@@ -137,6 +141,7 @@ impl Rule {
     const fn since(self) -> u8 {
         use Rule::*;
         match self {
+            ChannelAllowances | PastsEndWithCuts => 7,
             CountedRefusals | Limits | StrictImports => 2,
             Heirs | OffersEndWithStays | LinksSpentTogether | HomesAreTold | HaltsEnd | Dating => 3,
             Ancestry | EarlySeals | HomesInStream | Turns | WholeCuts => 4,

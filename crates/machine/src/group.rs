@@ -334,6 +334,9 @@ impl Group {
         let (circles, homes) =
             parallel::both(roster.map_or(0, |it| it.len() as usize), circles, homes);
         let mut group = Self { tenure, streams, circles, homes, outsiders: 0, sealed: 0 };
+        if group.tenure.governs() {
+            group.forget_past();
+        }
         if group.tenure.is_copy() {
             let number = group.id().number;
             group.sealed = group.streams.values().filter(|it| it.tip().tenure() == number).count();

@@ -272,7 +272,14 @@ impl Sequencer<'_> {
         // A second closing would let a moderator keep a dormant circle for ever.
         let is_repeat = guarded.is_some_and(|user| self.group.member(&user).is_none());
         let channel = entry.channel(self.group.id().group);
+        let meters = match self.rules.has(Rule::ChannelAllowances) {
+            true => self.group.count_channel(entry, self.time)?,
+            false => None,
+        };
         let header = self.commit(write)?;
+        if let Some((meters, wide)) = meters.zip(self.group.streams.get_mut(&header.stream)) {
+            Arc::make_mut(wide).set_meters(meters);
+        }
         if let Some(channel) = channel.filter(|it| !self.group.streams.contains_key(it)) {
             self.begin_channel(channel);
             self.jump_if_remade(channel, deadline);
@@ -553,6 +560,9 @@ impl Sequencer<'_> {
                 header
             }
         };
+        if id == self.group.id().group.stream() && self.rules.has(Rule::PastsEndWithCuts) {
+            self.group.forget_past();
+        }
         self.keep_marks(marks);
         self.note_run();
         if let Some(change) = change_of_link.flatten() {

@@ -149,7 +149,13 @@ impl Ledger {
         self.state.meters = meters;
     }
 
-    /// The same for [`crate::Names::awaited`].
+    /// Drops the [past](crate::Superseded). Whatever a channel's commit cites, it is then judged by
+    /// the state as of now or later.
+    pub fn forget_past(&mut self) {
+        self.state.channels.past = imbl::OrdMap::new();
+    }
+
+    /// As [`Self::set_meters`], for [`crate::Names::awaited`].
     pub fn set_awaited_names(&mut self, awaited: imbl::OrdMap<(u64, u64), ()>) {
         self.state.names.awaited = awaited;
     }

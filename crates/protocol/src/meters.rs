@@ -39,6 +39,11 @@ pub enum Meter {
 }
 
 impl Meter {
+    /// The channels that a moderator has made in a day. No slow mode has that period.
+    pub fn new_channels(user: PublicKey) -> Self {
+        Self::Changes(user, SLOW_S_MAX + 1)
+    }
+
     fn is_wait(self) -> bool {
         matches!(self, Self::Posts(_, ..=SLOW_S_MAX) | Self::Changes(_, ..=SLOW_S_MAX))
     }
@@ -99,13 +104,7 @@ impl Meters {
     }
 
     /// Adds `count` if that makes at most `most`, or else says in how many seconds the period ends.
-    pub(crate) fn spend(
-        &mut self,
-        meter: Meter,
-        count: u32,
-        most: u32,
-        now: Time,
-    ) -> Result<(), u32> {
+    pub fn spend(&mut self, meter: Meter, count: u32, most: u32, now: Time) -> Result<(), u32> {
         let running = self.rows.get(&meter).copied().filter(|(end, _)| now < *end);
         let (end, used) = running.unwrap_or((meter.end(now), 0));
         let used = used.checked_add(count).filter(|used| *used <= most).ok_or(end - now)?;

@@ -21,10 +21,15 @@ pub fn save(output: (&dyn Store, &mut Batch), space: Space, old: Option<&State>,
     let version = |State { channels, timeouts, .. }: &State| {
         // A name that is stripped ahead of its purge changes no hash.
         let stripped = channels.rows.iter().filter(|(_, row)| row.is_stripped()).count();
-        (channels.rows.root(), stripped, channels.past.len(), timeouts.root())
+        (channels.rows.root(), stripped, timeouts.root())
     };
     let empty = State::default();
-    if version(old.unwrap_or(&empty)) != version(new) || old.is_none() && is_stored(output.0, space)
+    let before = old.unwrap_or(&empty);
+    // Rather than a row for each that has gone.
+    let old = old.filter(|old| old.channels.past.is_empty() || !new.channels.past.is_empty());
+    if version(before) != version(new)
+        || before.channels.past != new.channels.past
+        || old.is_none() && is_stored(output.0, space)
     {
         let changes = |old: Option<&State>| {
             let old = old.unwrap_or(&empty);

@@ -113,6 +113,11 @@ impl View {
         if goings.has_removal_without_cause() {
             return Some(self.reject(group, Fault::Removal, changes));
         }
+        // A replica that has been refilled has it again, and must judge as the others do.
+        let forgets_past = self.rules().has(Rule::PastsEndWithCuts);
+        if forgets_past && group.is_kept_whole() {
+            group.forget_past();
+        }
         let mut in_order = Vec::from_iter(runs);
         in_order.sort_by_key(|checked| checked.run.stream.is_channel());
         for checked in in_order {
@@ -139,6 +144,8 @@ impl View {
         };
         if matches!(outcome, Outcome::Done) {
             *self.unsaved_copies.entry(id).or_default() += bytes;
+            let is_whole = |copy: &&mut Group| forgets_past && !copy.is_unfinished_copy();
+            self.group_mut(id).filter(is_whole).into_iter().for_each(Group::forget_past);
             if is_cut {
                 // So each cut of a catch-up ends with a waypoint, however slowly they come.
                 self.note_written(id, 2 * bytes as u64);

@@ -196,6 +196,11 @@ impl Stream {
         self.ledger.set_meters(meters);
     }
 
+    /// See [`Ledger::forget_past`].
+    pub(crate) fn forget_past(&mut self) {
+        self.ledger.forget_past();
+    }
+
     /// See [`Ledger::set_awaited_names`].
     pub fn set_awaited_names(&mut self, awaited: OrdMap<(u64, u64), ()>) {
         self.ledger.set_awaited_names(awaited);

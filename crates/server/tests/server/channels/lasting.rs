@@ -185,3 +185,35 @@ fn fronts_carry_channels_from_each_readers_floor_through_a_handoff_and_a_ban() {
         assert!(texts(&delivered(&events, channel)).iter().all(|it| it.as_str() < "6"));
     });
 }
+
+#[test]
+fn changes_of_role_keep_no_memory_at_an_authority_a_standby_or_a_target() {
+    lift_quotas();
+    run(async {
+        let it = crate::saved::standbys::Guarded::new().await;
+        let (scene, role) = (&it.scene, guildhall_protocol::Role::Moderator);
+        let (idle, busy) = (scene.channel(Policy::Full).await, scene.channel(Policy::Full).await);
+        let churn = async || {
+            for _ in 0..320 {
+                scene.owner.set_role(scene.stream, it.member.id, role).await.unwrap();
+            }
+            it.member.group.send_text(busy, "hello").await.unwrap();
+            // Their retries expire.
+            sleep(seconds(1200)).await;
+        };
+        let held = |site: &Site| site.status(0).group_memory_bytes;
+        churn().await;
+        let before = [&scene.first, &it.standby].map(held);
+        churn().await;
+        for (site, before) in [&scene.first, &it.standby].into_iter().zip(before) {
+            assert!(held(site) < before + 320 * 50, "K2603: {} after {before}", held(site));
+        }
+        scene.owner.kick(scene.stream, it.member.id).await.unwrap();
+        let second = scene.hand_off("second").await;
+        sleep(seconds(1200)).await;
+        assert!(held(&second) < before[0] + 320 * 150, "K2603: {} at a target", held(&second));
+        assert_eq!(texts(&history(&scene.owner, busy).await), ["hello"; 2]);
+        scene.post(idle, "first").await;
+        scene.owner.audit(busy, 1, |_| {}).await.unwrap();
+    });
+}

@@ -154,3 +154,26 @@ fn a_channel_has_a_retention_of_its_own() {
         );
     });
 }
+
+#[test]
+fn a_moderator_of_a_guarded_group_cannot_use_up_its_channels() {
+    lift_quotas();
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let bob = scene.member().await;
+        scene.owner.set_role(scene.stream, bob.id, Role::Moderator).await.unwrap();
+        let make = async |group: &guildhall_client::Group, count| {
+            let all = (0..count).map(|_| group.create_channel("junk", Policy::Full));
+            futures::future::join_all(all).await.into_iter().filter(Result::is_ok).count()
+        };
+        assert_eq!(make(&bob.group, 110).await, 100, "K2604");
+        scene.first.crash_all();
+        scene.first.start_all().await;
+        let refused = bob.group.create_channel("junk", Policy::Full).await;
+        assert_eq!(refused.err(), Some(Error::Refused(Refusal::Guarded)));
+        sleep(25 * HOUR).await;
+        assert_eq!(make(&scene.owner, 790).await, 790);
+        assert_eq!(make(&bob.group, 20).await, 10, "the last are the owner's");
+        assert_eq!(make(&scene.owner, 110).await, 100);
+    });
+}
