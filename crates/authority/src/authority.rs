@@ -158,7 +158,10 @@ impl Inquiry {
 /// How far this replica has got with recording its start with the server's witness.
 #[derive(Default)]
 pub struct Start {
-    pub is_recorded: watch::Sender<bool>,
+    /// The last that the witness has recorded a run after.
+    pub recorded: watch::Sender<Option<crate::starts::Restarts>>,
+    /// A request waits for later ones.
+    pub is_awaited: tokio::sync::Notify,
     /// The witnesses whose last answer was awaited in vain.
     pub silent: Mutex<std::collections::BTreeSet<PublicKey>>,
     pub first_request: OnceLock<Instant>,

@@ -37,7 +37,7 @@ impl Authority {
             self.replica.spawn(crate::key_logs::keep_leaving(self.clone()));
             self.replica.spawn(crate::polling::poll_witnesses(self.clone()));
             self.replica.spawn(guildhall_replica::watch_alarms(self.replica.clone()));
-            self.replica.spawn(crate::runs::record_start(self.clone()));
+            self.replica.spawn(crate::starts::record_starts(self.clone()));
             self.replica.spawn(crate::twins::announce(self.clone()));
         }
     }
@@ -143,7 +143,7 @@ impl Authority {
             ReplicaRequest::Vouch { vouch, leaves, asked } => {
                 self.take_vouch(vouch, leaves, asked).await
             }
-            ReplicaRequest::HasStarted if self.has_started() => PeerFrame::Yes,
+            ReplicaRequest::HasStarted => self.tell_start().await,
             ReplicaRequest::Leases { server, round } => leases::relay(&self, server, round).await,
             ReplicaRequest::SpreadKeys => self.await_key_readers().await,
             ReplicaRequest::HasInquired { log } => {

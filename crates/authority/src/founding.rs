@@ -20,12 +20,15 @@ impl Authority {
     /// Founds a group, or finds the one that `charter` has founded.
     pub async fn found(&self, charter: Signed<Charter>) -> Answer<Frame> {
         if !self.replica.config.can_govern()
-            || self.replica.shards[0].view().is_emptied()
             || !self.replica.policy().groups.admits(&charter.value.owner)
         {
             return Err(Problem::NotAllowed.into());
         }
         let _ticket = self.replica.admission.admit(vec![Load::Errands])?;
+        self.check_recorded().await?;
+        if self.replica.shards[0].view().is_emptied() {
+            return Err(Problem::NotAllowed.into());
+        }
         // Copies of one request must meet in one log, which takes only the first.
         let log = self.replica.config.log_of(GroupId(charter.value.digest().0));
         let (key, chain) = loop {

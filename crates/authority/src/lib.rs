@@ -46,6 +46,7 @@ mod showing;
 mod snapshot;
 mod stapling;
 mod start_wait;
+mod starts;
 mod submit;
 mod summaries;
 mod trunks;

@@ -1,65 +1,25 @@
 //! Records this server's [runs](guildhall_tenure::runs) with its named witness, and other servers' here.
 //!
-//! A run is recorded by its last [tick](guildhall_machine::Ticks). Each replica records a run of its own
-//! before it serves, unless a fellow has run on. The first log's leader then does so every 10 s.
+//! A run is recorded by its last [tick](guildhall_machine::Ticks). One is recorded at each [start](crate::starts).
+//! The first log's leader then does so every 10 s.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
-use futures::StreamExt;
 use futures::future::join_all;
-use futures::stream::FuturesUnordered;
-use guildhall_flow::{RETRY_MAX, SWEEP_PERIOD, UPKEEP_PERIOD, WAIT_LIMIT};
+use guildhall_flow::{RETRY_MAX, SWEEP_PERIOD, WAIT_LIMIT};
 use guildhall_host::Lane;
-use guildhall_machine::{Command, Group, Outcome, Part, View, Witnesses, process_of};
+use guildhall_machine::{Command, Group, Outcome, Part, Witnesses, process_of};
 use guildhall_protocol::limits::WITNESSED_RUNS_MAX;
 use guildhall_protocol::{Hint, Problem, PublicKey, Signed, Tick};
-use guildhall_replica::peer::{PeerFrame, PeerRequest, ReplicaRequest, ask_replica};
-use guildhall_replica::{Answer, Load, Shard, bad_request, spread_alarm};
+use guildhall_replica::peer::{PeerFrame, PeerRequest};
+use guildhall_replica::{Answer, Load, Shard, bad_request};
 use guildhall_tenure::runs::{Event, Recording, Step};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Authority;
 use crate::peers::Peer;
 use crate::rollback::{WITNESS_WAIT, hold_if_lost, mark_earlier_hold, signed_tick};
-
-/// Ends the wait of this replica's start.
-pub async fn record_start(authority: Arc<Authority>) {
-    let (replica, start) = (&authority.replica, &authority.start);
-    join_all(replica.shards.iter().map(|shard| shard.until_confirmed())).await;
-    while spread_alarm(replica).await.is_err() {
-        sleep(RETRY_MAX).await;
-    }
-    // A server with no group and no row has nothing to sign twice, and no word to break.
-    let has_any = |view: &View| !view.groups.is_empty() || view.leases.has_words();
-    if !replica.shards.iter().any(|shard| has_any(&shard.view())) || !authority.has_run_witnesses()
-    {
-        start.is_recorded.send_replace(true);
-        return;
-    }
-    let run = replica.host.random.below(u64::MAX);
-    let record = async {
-        while authority.record(run).await.is_none() || authority.regain_keys().await.is_none() {
-            sleep(UPKEEP_PERIOD).await;
-        }
-    };
-    let has_run_on = async |fellow| {
-        let ask =
-            || ask_replica(&replica.host, &replica.config, fellow, &ReplicaRequest::HasStarted);
-        while !matches!(ask().await, Some(PeerFrame::Yes)) {
-            sleep(RETRY_MAX).await;
-        }
-    };
-    let mut fellows = FuturesUnordered::from_iter(replica.config.peers().map(has_run_on));
-    let mut waived = start.is_recorded.subscribe();
-    tokio::select! {
-        biased;
-        () = record => {}
-        Some(()) = fellows.next() => {}
-        _ = waived.wait_for(|it| *it) => {}
-    }
-    start.is_recorded.send_replace(true);
-}
 
 /// Commits and records the ticks of a new `run`, for as long as the server serves a group and has a witness,
 /// is a standby, or is a witness that has one. A copy of it that is held, and has not been fed since, signs none, or the server itself
@@ -227,28 +187,6 @@ impl Authority {
         Ok(PeerFrame::Runs(first.view().ticks.witnessed.of(&caller).to_vec()))
     }
 
-    pub(crate) fn has_started(&self) -> bool {
-        *self.start.is_recorded.borrow()
-    }
-
-    /// Whether no witness may yet show that this replica's disks have gone back.
-    pub(crate) fn has_say(&self) -> bool {
-        self.has_started() || !self.has_run_witnesses()
-    }
-
-    /// Ends the request unless this replica's start is recorded, or soon is.
-    pub(crate) async fn check_recorded(&self) -> Answer<()> {
-        if self.has_started() {
-            return Ok(());
-        }
-        // With no witness only the other logs are awaited, for an alarm, and none of them for long.
-        let (is_needed, now) = (self.has_run_witnesses(), Instant::now());
-        let since = if is_needed { now } else { *self.start.first_request.get_or_init(|| now) };
-        let mut recorded = self.start.is_recorded.subscribe();
-        let wait = timeout_at(since + WITNESS_WAIT, recorded.wait_for(|it| *it)).await;
-        if wait.is_err() && is_needed { Err(Problem::Unavailable.into()) } else { Ok(()) }
-    }
-
     /// The witness without whose answer this replica serves no group.
     pub fn awaited_witness(&self) -> Option<Hint> {
         self.silent_witnesses().into_iter().next().filter(|_| !self.has_started())
@@ -289,7 +227,6 @@ impl Authority {
         if new != listed {
             self.list_witnesses(listed, new).await.ok_or(Problem::Unavailable)?;
         }
-        self.start.is_recorded.send_replace(true);
-        Ok(())
+        self.waive_start().await
     }
 }

@@ -20,7 +20,9 @@ use crate::wal::Progress;
 use crate::wire::{
     Ack, Answer, Append, Letter, PIECE_BYTES, Purpose, Request, Unreadable, frame_prefix,
 };
-use crate::{changes, deltas, follower_commit, proposals, reads, restarts, switch, votes};
+use crate::{
+    changes, cut_off, deltas, follower_commit, proposals, reads, restarts, switch, votes, zones,
+};
 
 /// A replica with more entries than this left to apply would be a slow leader.
 const BACKLOG_ENTRIES_MAX: u64 = 256;
@@ -51,13 +53,20 @@ pub async fn respond(replica: Arc<Replica>, message: Bytes) -> Response {
     if let Request::Standing { offer: Some(offer) } = body {
         replica.wal.note_offer(offer);
     }
+    if matches!(body, Request::Standing { .. } | Request::Vote { .. }) {
+        zones::note_seeker(&replica, peer);
+    }
     let is_idle = matches!(body, Request::Ping | Request::Probe(_) | Request::CallBack);
     if !is_idle && !matches!(body, Request::Append(_) | Request::Watch) {
         replica.wake();
     }
     let mut rest = stream::empty().boxed();
     let answer = answer(&replica, (peer, nonce), body, &mut rest).await.unwrap_or(Answer::Refused);
-    stream::iter([replica.letter(peer, nonce, answer).to_frame()]).chain(rest).boxed()
+    let mut letter = replica.letter(peer, nonce, answer);
+    if matches!(letter.body, Answer::Appended(_)) {
+        letter.extensions = zones::seekers(&replica);
+    }
+    stream::iter([letter.to_frame()]).chain(rest).boxed()
 }
 
 /// `rest` is set to what follows the answer, if anything does.
@@ -184,6 +193,7 @@ pub fn own_report(replica: &Replica) -> Report {
 }
 
 async fn append(replica: &Replica, leader: usize, append: Append) -> Option<Answer> {
+    cut_off::check(replica, &append)?;
     let Append { ballot, previous, mut entries, committed, purpose, omitted, membership } = append;
     membership.inspect(|placed| replica.learn(placed));
     let raft = replica.raft()?;

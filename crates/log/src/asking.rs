@@ -78,6 +78,10 @@ async fn ask_once(
         };
         untried.remove(&peer);
         replica.state.lock().late.retain(|it| *it != peer || report.is_none());
+        match report {
+            Some(_) => replica.state.lock().unanswering.remove(&peer),
+            None => replica.state.lock().unanswering.insert(peer),
+        };
         questions.push(match report.filter(|it| suffices(it.standing)) {
             Some(report) => {
                 replica.state.lock().gate.hear(peer, nonce, report);

@@ -122,7 +122,7 @@ fn seen(state: &State, now: &Membership, (leader, peer): (usize, usize), committ
         is_ready: is_heard
             && follower.ack.is_some_and(|it| it.is_whole)
             && follower.is_level_with(committed),
-        is_spare: others_at.is_some_and(|at| at.elapsed() < REST + recent),
+        is_stranded: !is_heard && follower.stranded_at.is_some_and(|at| at.elapsed() < REST),
         command_set: follower.ack.map(|ack| ack.command_set),
     }
 }

@@ -52,7 +52,8 @@ impl ElectionTimer {
     async fn look(&mut self) -> Instant {
         let (replica, now) = (self.replica.clone(), Instant::now());
         if replica.state.lock().is_caught_up() {
-            replica.time.lock().clocks.set_alone(replica.is_sole_voter());
+            let is_alone = replica.is_sole_voter() && !replica.is_bereft();
+            replica.time.lock().clocks.set_alone(is_alone);
         }
         let (overdue_at, is_handing_over) =
             replica.update(|state| (state.overdue_at(), state.is_handing_over));

@@ -30,6 +30,12 @@ pub async fn until_synced(replica: &Replica, last: Option<Position>, peer: usize
         if ack.can_lead && (is_outpaced || ack.is_held_up) {
             replica.state.lock().complaints.successor = Some(peer);
             replica.reconsider.notify_one();
+        } else if ack.is_held_up && !replica.is_voter(peer) {
+            let (voters, mut state) = (replica.other_voters(), replica.state.lock());
+            let can_lead = |it: &usize| state.followers[*it].ack.is_some_and(|it| it.can_lead);
+            let heard_at = |it: &usize| state.followers[*it].heard_at;
+            state.complaints.successor = voters.into_iter().filter(can_lead).max_by_key(heard_at);
+            replica.reconsider.notify_one();
         }
         if timeout(patience, replica.wal.until(|held| held.synced >= last)).await.is_ok() {
             return;

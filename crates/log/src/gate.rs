@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 use crate::Config;
 use crate::entry::Position;
 use crate::history::History;
-use crate::membership::{Memberships, Placed};
+use crate::membership::{Members, Membership, Memberships, Placed, planned_voters};
 use crate::watermarks::{Watermark, Watermarks};
 
 /// A replica's answer to a starting peer. All that it describes is synced.
@@ -63,6 +63,23 @@ pub fn memberships_that_count<'a>(
     counting
 }
 
+/// The last of `memberships` with its former voters, if the disks that `all` show must be judged by that
+/// too. A voter that starts may be on an old disk, on which others were voted out that have since been back.
+pub fn widest(memberships: &[Placed], all: &BTreeMap<usize, Standing>) -> Option<Membership> {
+    let last = &memberships.last()?.membership;
+    let has_run_on =
+        |it: &Standing| it.origin == Origin::RanOn && it.is_original() && !it.is_recording_loss;
+    #[cfg(feature = "planted")]
+    {
+        use crate::planted::{Fault, has};
+        if has(Fault::JudgeByPresentVoters) || has(Fault::AskNoJoiner) {
+            return None;
+        }
+    }
+    (!last.electorate().filter_map(|it| all.get(&it)).any(has_run_on))
+        .then(|| last.with_former_voters())
+}
+
 /// How a replica's process has begun. The least trusted comes first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Origin {
@@ -71,8 +88,8 @@ pub enum Origin {
     Unclean,
     /// From a clean stop, or from any copy of the disk as that left it.
     Clean,
-    /// The same, where such a copy would show in another way.
-    Witnessed,
+    /// From data that was made offline, and has never been served. Release 0.7.0 also says this of a clean stop.
+    Seeded,
     /// It has caught up since, and so holds all that it has acknowledged.
     RanOn,
 }
@@ -118,7 +135,7 @@ impl Standing {
 pub struct Gate {
     nonce: u64,
     replica: usize,
-    configured: BTreeSet<usize>,
+    configured: Members,
     whom: Whom,
     own: Report,
     answers: BTreeMap<usize, Report>,
@@ -150,7 +167,7 @@ pub enum Stage {
 
 impl Gate {
     pub fn new(nonce: u64, config: &Config, own: Report, whom: Whom) -> Self {
-        let (replica, configured) = (config.replica, config.members.keys().copied().collect());
+        let (replica, configured) = (config.replica, config.members.clone());
         Self { nonce, replica, configured, own, whom, ..Self::default() }
     }
 
@@ -179,6 +196,17 @@ impl Gate {
         &self.lost
     }
 
+    /// Whether this start went without all of `lost`.
+    pub fn has_heeded(&self, lost: &BTreeSet<usize>) -> bool {
+        lost.is_subset(&self.lost)
+    }
+
+    /// The answers that have come, and this replica's own.
+    fn all(&self) -> BTreeMap<usize, Standing> {
+        let answers = self.answers.iter().chain([(&self.replica, &self.own)]);
+        answers.map(|(number, it)| (*number, it.standing)).collect()
+    }
+
     /// See [`memberships_that_count`].
     pub fn memberships(&self) -> Vec<Placed> {
         #[cfg(feature = "planted")]
@@ -190,19 +218,34 @@ impl Gate {
 
     /// The peers without whose answers this replica cannot start, for all that it knows so far.
     pub fn needed(&self) -> BTreeSet<usize> {
-        let mut needed = BTreeSet::new();
-        for Placed { position, membership } in self.memberships() {
+        let (mut needed, memberships) = (BTreeSet::new(), self.memberships());
+        for Placed { position, membership } in &memberships {
             needed.extend(membership.electorate());
             // A sole voter's disk may be from before the log grew, which only the config then shows.
-            let is_sole = membership.voters.iter().eq([&self.replica]);
-            if self.whom == Whom::Members || is_sole {
+            if membership.voters.iter().eq([&self.replica]) {
+                needed.extend(planned_voters(&self.configured));
+            }
+            if self.whom == Whom::Members {
+                let is_unlisted =
+                    position.is_none() || !membership.members.contains_key(&self.replica);
                 needed.extend(membership.members.keys());
-                needed.extend(self.configured.iter().filter(|_| position.is_none() || is_sole));
+                needed.extend(self.configured.keys().filter(|_| is_unlisted));
             }
             #[cfg(feature = "planted")]
             if crate::planted::has(crate::planted::Fault::AskNoJoiner) {
                 needed.retain(|it| !membership.joining.contains(it));
             }
+        }
+        // Once a voter's disk is in doubt, those that were voted out may have to make up for it.
+        let all = self.all();
+        let is_whole = |it: usize| all.get(&it).is_some_and(Standing::is_original);
+        let is_doubted =
+            |it: &usize| !is_whole(*it) && (all.contains_key(it) || self.lost.contains(it));
+        if needed.iter().any(is_doubted)
+            && let Some(widest) =
+                widest(&memberships, &all).filter(|it| !it.survives(|it| !is_whole(it)))
+        {
+            needed.extend(widest.voters);
         }
         needed.retain(|it| *it != self.replica && !self.lost.contains(it));
         needed
@@ -279,7 +322,6 @@ impl Gate {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::membership::Membership;
 
     fn at(term: u64, index: u64) -> Option<Position> {
         Some(Position { term, index })

@@ -7,10 +7,11 @@
 //! | The start rule | `gate` decides, `start` and `asking` carry it out |
 //! | Who the replicas are, and where | `membership`, `contacts` |
 //! | Changing the voters | `steward` decides, `changes` carries it out; with no leader, `overruling` |
+//! | Each commit in two zones | `zones` |
 //! | Whether to serve, refill, hold or refuse | `verdict` |
 //! | Keeping two histories apart | `history`, `strangers` |
 //! | Too few voters with data of their own | `loss` |
-//! | A disk that has gone back | `watermarks` |
+//! | A disk that has gone back | `watermarks`; all voters', `cut_off` |
 //! | Durable entries and votes | `wal` |
 //! | Callers' writes and reads | `proposals`, `next_round`, `rounds`, `reads`; under load, `beat` |
 //! | A follower's own view of what is committed | `follower_commit`, over the call of `leader_watch` |
@@ -33,6 +34,7 @@ mod changes;
 mod clocks;
 mod config;
 mod contacts;
+mod cut_off;
 mod delays;
 mod deltas;
 mod echoes;
@@ -79,6 +81,7 @@ mod votes;
 mod wal;
 mod watermarks;
 mod wire;
+mod zones;
 
 pub use config::{Config, OpenError};
 pub use delays::Queueing;

@@ -127,7 +127,7 @@ impl<M: Machine> Log<M> {
     }
 
     async fn commit(&self, command: Bytes, leaves: Leaves) -> Result<M::Outcome, Unavailable> {
-        self.admit()?;
+        self.admit_write()?;
         let outcome = self.0.proposals.add(&self.0.replica, command, leaves);
         outcome.ok_or(Unavailable)?.await.map_err(|_| Unavailable)
     }
@@ -139,7 +139,7 @@ impl<M: Machine> Log<M> {
         command: Bytes,
         deliver: impl Fn(usize, Lent) -> F,
     ) -> Result<M::Outcome, Unavailable> {
-        self.admit()?;
+        self.admit_write()?;
         (command.len() <= crate::COMMAND_BYTES_MAX).then_some(()).ok_or(Unavailable)?;
         self.0.proposals.lend(&self.0.replica, command, deliver).await.ok_or(Unavailable)
     }
@@ -166,6 +166,11 @@ impl<M: Machine> Log<M> {
     /// Whether this replica has caught up since its start, and has applied each [restart](crate::Restarts) that it knows of.
     pub fn is_start_settled(&self) -> bool {
         self.0.replica.state.lock().has_caught_up && self.0.replica.restarts.unrecorded().is_none()
+    }
+
+    /// Whether this replica has heard of a restart that it has yet to apply.
+    pub fn awaits_restart(&self) -> bool {
+        self.0.replica.restarts.unrecorded().is_some()
     }
 
     /// As [`Log::confirm`], and with the command for any restart before the call.
@@ -339,6 +344,12 @@ impl<M: Machine> Log<M> {
         reason.clone().unwrap_or_default()
     }
 
+    /// Waits until this replica has stopped because its leader lacks entries that were committed here. The
+    /// voters' disks have then gone back, and the machine's state is of no use.
+    pub async fn until_cut_off(&self) {
+        let _ = self.0.replica.cut_off.subscribe().wait_for(|it| *it).await;
+    }
+
     /// Whether this replica believes that it leads. Two may believe so for a moment.
     pub fn leads(&self) -> watch::Receiver<bool> {
         self.0.replica.leads.subscribe()
@@ -433,6 +444,10 @@ impl<M: Machine> Log<M> {
         };
         let _ = timeout(WAIT_LIMIT, finish).await;
         disk_tasks.lock().clear();
+    }
+
+    fn admit_write(&self) -> Result<(), Unavailable> {
+        if self.0.replica.is_bereft() { Err(Unavailable) } else { self.admit() }
     }
 
     fn admit(&self) -> Result<(), Unavailable> {

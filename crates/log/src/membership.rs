@@ -16,6 +16,11 @@ pub const REPLICAS_MAX: usize = 16;
 /// What later releases add to a structure, by tag. A reader keeps those that it does not know.
 pub type Extensions = BTreeMap<u16, Vec<u8>>;
 
+/// The tag of a membership whose one voter has had fellows.
+const BEREFT: u16 = 1;
+/// The set of commands of the first release whose leaders keep each commit in two zones.
+const ZONED_SET: u32 = 3;
+
 /// What a member is meant to be.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -121,9 +126,66 @@ impl Membership {
         self.members.values().map(|it| it.command_set).min().unwrap_or(0)
     }
 
-    /// Whether `replicas` hold a majority of the voters.
+    /// Whether `replicas` can commit.
     pub fn is_quorum(&self, replicas: impl Fn(usize) -> bool) -> bool {
+        self.is_majority(&replicas) && self.spans(replicas)
+    }
+
+    /// Whether they can elect a leader.
+    pub(crate) fn is_majority(&self, replicas: impl Fn(usize) -> bool) -> bool {
         2 * self.voters.iter().filter(|it| replicas(**it)).count() > self.voters.len()
+    }
+
+    /// Whether the voters among `replicas` are in as many zones as a commit needs.
+    pub(crate) fn spans(&self, replicas: impl Fn(usize) -> bool) -> bool {
+        !self.share_a_zone(self.voters.iter().copied().filter(|it| replicas(*it)))
+            || !self.is_zoned()
+    }
+
+    /// Whether a commit needs two zones. Any majority of the planned voters has them, so those that are
+    /// left must too, unless the operator has given up all other zones.
+    pub(crate) fn is_zoned(&self) -> bool {
+        let planned = || self.members.values().filter(|it| it.duty == Duty::Voter);
+        let is_minor = |one: &Member| {
+            2 * planned().filter(|it| it.zone == one.zone).count() <= planned().count()
+        };
+        self.switched_on >= ZONED_SET
+            && !self.share_a_zone(self.voters.iter().copied())
+            && planned().all(is_minor)
+    }
+
+    /// Those that name no zone count as one.
+    pub(crate) fn share_a_zone(&self, replicas: impl IntoIterator<Item = usize>) -> bool {
+        let mut zones = replicas.into_iter().map(|it| self.members.get(&it).map(|it| &it.zone));
+        zones.next().is_none_or(|first| zones.all(|it| it == first))
+    }
+
+    /// Whether one voter is left of several. It then commits only what gets it another.
+    pub fn is_bereft(&self) -> bool {
+        #[cfg(feature = "planted")]
+        if crate::planted::has(crate::planted::Fault::CommitAlone) {
+            return false;
+        }
+        self.extensions.contains_key(&BEREFT)
+            && self.voters.len() == 1
+            && planned_voters(&self.members).len() > 1
+    }
+
+    /// Notes whether this has lost all but one of the voters that it had `before`.
+    pub(crate) fn after(mut self, before: &Self) -> Self {
+        self.extensions.remove(&BEREFT);
+        if self.voters.len() == 1 && (before.voters.len() > 1 || before.is_bereft()) {
+            self.extensions.insert(BEREFT, Vec::new());
+        }
+        self
+    }
+
+    /// What it would be if nobody had been voted out.
+    pub(crate) fn with_former_voters(&self) -> Self {
+        let mut all = self.clone();
+        let former = self.members.iter().filter(|(_, it)| it.duty == Duty::Voter && it.has_voted);
+        all.voters.extend(former.map(|(number, _)| *number));
+        all
     }
 
     /// Those that may have a part in a commit under this membership or the next.
@@ -135,7 +197,8 @@ impl Membership {
     /// the replicas that are `lost` do not. A majority of one voter fewer must still meet them.
     pub(crate) fn survives(&self, lost: impl Fn(usize) -> bool) -> bool {
         let spare = (self.voters.len().saturating_sub(1) / 2).max(1);
-        self.electorate().filter(|it| lost(*it)).count() <= spare
+        let gone = || self.electorate().filter(|it| lost(*it));
+        (gone().count() <= spare || self.is_zoned() && self.share_a_zone(gone()))
             && (self.members.len() == 1 || !self.voters.iter().all(|it| lost(*it)))
     }
 
@@ -213,7 +276,7 @@ impl Memberships {
         [&self.committed].into_iter().chain(&self.pending)
     }
 
-    /// Whether these two are a majority whichever of the memberships stands.
+    /// Whether these two can commit whichever of the memberships stands.
     pub fn are_quorum(&self, one: usize, other: usize) -> bool {
         self.iter().all(|it| it.membership.is_quorum(|voter| voter == one || voter == other))
     }

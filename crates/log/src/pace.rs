@@ -37,6 +37,11 @@ impl Paces {
         }
     }
 
+    /// The process of `peer` that was last heard.
+    pub fn run_of(&self, peer: usize) -> Option<u32> {
+        self.0[peer].map(|it| it.run)
+    }
+
     /// How much of `elapsed` the peers that were last heard would have seen pass, at most all of it.
     pub fn scale(&self, elapsed: Duration) -> Duration {
         let windows = || self.0.iter().flatten();

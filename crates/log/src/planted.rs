@@ -15,6 +15,12 @@ pub enum Fault {
     AskNoJoiner,
     /// A follower commits by its own disk and its leader's, however many voters there are.
     CommitByTwo,
+    /// The disks are judged only by the voters that they name, however many were voted out.
+    JudgeByPresentVoters,
+    /// The one voter that is left of several commits by itself.
+    CommitAlone,
+    /// A replica lets its leader replace entries that it has applied.
+    ReplaceApplied,
     /// A log with anything but zeros or half a record past its synced end is dropped whole.
     DropLogAtHole,
     /// Every new log gets the same name, and watermarks, which would also tell them apart, are ignored.

@@ -272,13 +272,16 @@ impl<Outcome> Proposals<Outcome> {
     }
 }
 
-/// Waits until a callers' batch is committed, if this replica leads. It follows any loss or restart.
+/// Waits until a callers' batch is committed, if this replica leads. It follows any loss or restart,
+/// and a second voter.
 pub async fn commit_as_leader(
     replica: &Replica,
     batch: Arc<CommandBatch>,
     leaves: Leaves,
 ) -> Option<()> {
     record_loss(replica).await?;
+    let mut memberships = replica.wal.watch_memberships();
+    memberships.wait_for(|it| !it.newest().membership.is_bereft()).await.map(drop).ok()?;
     restarts::record(replica).await?;
     replica.next_round.commit(batch, leaves).await
 }

@@ -1,5 +1,5 @@
 //! A *restart*: so many voters have started together that their disks may have gone back, with commands
-//! that no other replica has, and nothing else would show it.
+//! that no other replica has.
 //!
 //! A replica that finds this at its gate begins a new term, which names the restart. Every quorum has such
 //! a replica in it, and its messages name the restart until that is recorded. So the leader knows of it in
@@ -17,6 +17,9 @@ use crate::membership::Placed;
 use crate::next_round::Leaves;
 use crate::replica::Replica;
 
+/// How many terms a restart may land on.
+const STEPS: u64 = 1 << 24;
+
 /// The worst origin in the restart that `all`, the standings at a gate, show. Those that are `lost` have none.
 fn restart_among(
     memberships: &[Placed],
@@ -27,9 +30,9 @@ fn restart_among(
     let origin = |number| all.get(&number).map_or(unheard(number), |it| it.origin);
     let is_starting = |it| origin(it) != Origin::RanOn;
     let memberships = memberships.iter().map(|it| &it.membership);
-    let started = memberships.filter(|it| !it.survives(is_starting) || it.is_quorum(is_starting));
+    let started = memberships.filter(|it| !it.survives(is_starting) || it.is_majority(is_starting));
     let worst = started.flat_map(|it| it.electorate()).map(origin).min()?;
-    (worst < Origin::Witnessed && all.values().any(|it| it.last.is_some())).then_some(worst)
+    (worst < Origin::Seeded && all.values().any(|it| it.last.is_some())).then_some(worst)
 }
 
 pub fn origin(replica: &Replica, history: Option<History>) -> Origin {
@@ -55,6 +58,16 @@ pub fn judge(replica: &Replica, own: Standing) -> bool {
     found.is_some_and(|found| named.is_none_or(|named| found < named))
 }
 
+/// By how much a restart raises the term. Raft takes entries of one term for one leader's, so two starts
+/// from one snapshot must not reach the same. All who find it together draw alike, and elect only once.
+pub fn step(replica: &Replica) -> u64 {
+    let memberships = replica.state.lock().gate.memberships();
+    let voters = BTreeSet::from_iter(memberships.iter().flat_map(|it| it.membership.electorate()));
+    let (time, own) = (replica.time.lock(), replica.config.replica);
+    let runs = voters.into_iter().filter_map(|it| time.run_of(Some(it).filter(|it| *it != own)));
+    1 + runs.map(u64::from).sum::<u64>() % STEPS
+}
+
 /// The term of a restart that still needs its record, and that.
 pub fn due(replica: &Replica) -> Option<(u64, Bytes)> {
     let (term, history) = (replica.restarts.unrecorded()?, replica.wal.progress().history?);
@@ -76,14 +89,14 @@ pub async fn record(replica: &Replica) -> Option<()> {
 }
 
 #[test]
-fn it_takes_enough_starters_to_have_lost_a_commit_and_one_whose_copy_would_not_show() {
+fn it_takes_enough_starters_to_have_lost_a_commit() {
     let last = Some(crate::entry::Position { term: 1, index: 1 });
     for (voters, origins, expected) in [
         (3, "URR", false),
         (3, "UUR", true),
         (3, "CUR", true),
-        (3, "WWW", false),
-        (3, "WWC", true),
+        (3, "SSS", false),
+        (3, "SSC", true),
         (3, "CRR", false),
         (3, "CCC", true),
         (3, "CCU", true),
@@ -97,7 +110,7 @@ fn it_takes_enough_starters_to_have_lost_a_commit_and_one_whose_copy_would_not_s
         let standing = |letter| {
             let origin = match letter {
                 'R' => Origin::RanOn,
-                'W' => Origin::Witnessed,
+                'S' => Origin::Seeded,
                 'C' => Origin::Clean,
                 _ => Origin::Unclean,
             };

@@ -1,6 +1,6 @@
 //! Carries out the start rule, and runs Raft behind it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -79,7 +79,7 @@ async fn pass_gate(replica: &Replica) -> bool {
             until_called(replica).await;
             continue;
         }
-        let (from, verdict) = (replica.wal.progress().history, verdict(replica));
+        let (from, verdict) = (replica.wal.progress().history, verdict(replica, whom));
         if whom == Whom::Electorate && !matches!(verdict, Verdict::Refuse(Refusal::Refilling)) {
             let is_plain = matches!(verdict, Verdict::Serve | Verdict::Refill)
                 || matches!(verdict, Verdict::Prepare(Step::Join(_) | Step::Stamp));
@@ -121,7 +121,8 @@ async fn pass_gate(replica: &Replica) -> bool {
     replica.wal.found(memberships.first().filter(|it| it.position.is_none()));
     let term = replica.state.lock().gate.term_to_adopt(replica.wal.ballot().term);
     let is_restart = restarts::judge(replica, answers::own_report(replica).standing);
-    let term = term.expect("the peers have answered") + u64::from(is_loss || is_restart);
+    let step = if is_restart { restarts::step(replica) } else { u64::from(is_loss) };
+    let term = term.expect("the peers have answered") + step;
     if is_restart {
         replica.restarts.find(term);
     }
@@ -160,9 +161,9 @@ fn standings(reports: &BTreeMap<usize, Report>) -> BTreeMap<usize, Standing> {
 fn overruling(replica: &Replica) -> Option<Membership> {
     let (own, now) = (answers::own_report(replica).standing, replica.membership());
     let (gate, number) = (&replica.state.lock().gate, replica.config.replica);
-    let mut all = standings(gate.reports());
+    let (mut all, listed) = (standings(gate.reports()), &replica.config.members[&number]);
     all.insert(number, own);
-    own.last.and_then(|_| overruling::overrule(&now, number, &all, gate.lost()))
+    own.last.and_then(|_| overruling::overrule(&now, (number, listed), &all, gate.lost()))
 }
 
 async fn overrule(replica: &Replica, term: u64, membership: Membership) {
@@ -177,14 +178,16 @@ async fn overrule(replica: &Replica, term: u64, membership: Membership) {
     replica.wal.sync().await;
 }
 
-/// Gathers the evidence. A doubt that keeps the gate shut is noted for the operator.
-fn verdict(replica: &Replica) -> Verdict {
+/// Gathers the evidence. A doubt that all members' answers leave is noted for the operator.
+fn verdict(replica: &Replica, whom: Whom) -> Verdict {
     let (own, state) = (answers::own_report(replica).standing, &mut *replica.state.lock());
     let (log, replica, settled) = (replica.config.number, replica.config.replica, &state.settled);
     let (peers, memberships) = (standings(state.gate.reports()), &state.gate.memberships());
     let verdict = judge(Evidence { own, is_damaged: false, replica, peers, memberships, settled });
     let doubt = match verdict.clone() {
-        Verdict::Refuse(Refusal::Doubt(doubt, replicas)) => Some((doubt, replicas)),
+        Verdict::Refuse(Refusal::Doubt(doubt, replicas)) if whom == Whom::Members => {
+            Some((doubt, replicas))
+        }
         _ => None,
     };
     if let Some((doubt, replicas)) = doubt.as_ref().filter(|_| doubt != state.doubt) {
@@ -329,11 +332,13 @@ async fn until_stuck(replica: &Replica) {
             let state = &mut *replica.state.lock();
             if state.contact_at.is_some_and(|at| state.lost_at + timing::REST < at) {
                 state.lost.clear();
+                state.gate.give_up(BTreeSet::new());
             }
             continue;
         }
         let lost = replica.state.lock().lost.clone();
-        if !now.is_quorum(|it| !lost.contains(&it)) && replica.state.lock().gate.lost().is_empty() {
+        if !now.is_quorum(|it| !lost.contains(&it)) && !replica.state.lock().gate.has_heeded(&lost)
+        {
             return;
         }
         if !now.voters.contains(&own)
@@ -341,7 +346,9 @@ async fn until_stuck(replica: &Replica) {
         {
             let mut all = standings(&reports);
             all.insert(own, answers::own_report(replica).standing);
-            if overruling::overrule(&now, own, &all, &lost).is_some() {
+            if overruling::overrule(&now, (own, &replica.config.members[&own]), &all, &lost)
+                .is_some()
+            {
                 return;
             }
         }

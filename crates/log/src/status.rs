@@ -19,6 +19,9 @@ pub struct Status {
     pub phase: Phase,
     /// Whether proposals and reads are being served, which needs a leader too.
     pub available: bool,
+    /// Whether one voter is left of several. It takes no proposal until another has caught up.
+    #[serde(default)]
+    pub is_bereft: bool,
     /// This replica's part in the current term.
     pub role: Role,
     /// The replica that won the current term, if known.
@@ -250,6 +253,12 @@ pub fn status(replica: &Replica) -> Status {
         }
         (Some(error), _) => Phase::DiskTrouble { error },
         (None, _) if !is_member => Phase::Outside,
+        // No word of the operator's helps until they have answered.
+        (None, Stage::Asking)
+            if state.gate.waiting_for().iter().any(|it| state.unanswering.contains(it)) =>
+        {
+            Phase::Starting { waiting_for: state.gate.waiting_for() }
+        }
         (None, Stage::Asking) if let Some((doubt, replicas)) = state.doubt.clone() => match doubt {
             Doubt::Copies => Phase::Copies { replicas },
             Doubt::New => Phase::NotBegun,
@@ -280,7 +289,8 @@ pub fn status(replica: &Replica) -> Status {
     Status {
         number: replica.config.number,
         phase,
-        available: replica.service().route().is_some(),
+        available: replica.service().route().is_some() && !replica.is_bereft(),
+        is_bereft: replica.is_bereft(),
         role,
         leader: state.ballot.leader(),
         term: state.ballot.term,

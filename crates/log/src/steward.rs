@@ -3,7 +3,8 @@
 //! Voters change one at a time, and these rules keep a restart on an old disk safe:
 //!
 //! - A silent voter is voted out, so that nobody who starts has to ask it. Two always stay, and both
-//!   then hold every commit.
+//!   then hold every commit. So do two zones.
+//! - A change cannot be withdrawn, so none is made that would have to wait for a voter to catch up.
 //! - A commit names a learner as joining before it votes. Whoever starts asks it too, since it may
 //!   know of its promotion when nobody else does.
 //! - A leader never removes itself. It is last in line once it should not vote, and so hands over.
@@ -21,8 +22,8 @@ pub struct Seen {
     pub is_heard: bool,
     /// It answers, is level with the leader, and has files of its own.
     pub is_ready: bool,
-    /// Enough others answer to commit without it.
-    pub is_spare: bool,
+    /// It is not heard, but calls another replica. So it lives, and only a link is cut.
+    pub is_stranded: bool,
     pub command_set: Option<u32>,
 }
 
@@ -42,19 +43,37 @@ pub fn next(
     // One more than an even number needs no larger majority, so it can only help, however far behind.
     let helps = |number: &usize| {
         let has_voted = now.members.get(number).is_some_and(|it| it.has_voted);
-        has_voted && of(*number).is_heard && now.voters.len().is_multiple_of(2)
+        let with = now.voters.iter().chain([number]).copied().collect();
+        let with = Membership { voters: with, ..now.clone() };
+        has_voted
+            && of(*number).is_heard
+            && with.is_quorum(|it| it != *number)
+            && now.voters.len().is_multiple_of(2)
     };
     let can_apply = |it: &usize| of(*it).command_set.is_none_or(|set| set >= now.switched_on);
     let may_vote =
         |it: &usize| planned.contains(it) && can_apply(it) && (of(*it).is_ready || helps(it));
     let are_in_place = planned.iter().all(|it| now.voters.contains(it) && of(*it).is_ready);
-    let may_go = |number: &usize| *number != leader && now.voters.len() > 2 && of(*number).is_spare;
+    let may_go = |number: &usize| {
+        let (mut rest, is_ready) = (now.clone(), |it| it != *number && of(it).is_ready);
+        rest.voters.remove(number);
+        *number != leader
+            && rest.voters.len() >= 2
+            && rest.is_quorum(is_ready)
+            && now.spans(is_ready)
+    };
+    // The leader's zone may be the next to go, and the others must then be able to go on.
+    let is_cut_off = |voter: &usize| {
+        let mut zone = now.voters.iter().filter(|it| now.share_a_zone([*voter, **it]));
+        now.is_zoned() && zone.any(|it| of(*it).is_stranded)
+    };
+    let is_gone = |it: &usize| of(*it).is_silent && !is_cut_off(it);
     let is_replaced = |number: &usize| !planned.contains(number) && are_in_place;
     let due = now.voters.iter().filter(|it| may_go(it));
 
     if let Some(joiner) = now.joining.iter().find(|it| may_vote(it)) {
         next.voters.insert(*joiner);
-    } else if let Some(voter) = { due }.find(|it| of(**it).is_silent || is_replaced(it)) {
+    } else if let Some(voter) = { due }.find(|it| is_gone(it) || is_replaced(it)) {
         next.voters.remove(voter);
     }
     let stays = |number: &usize| now.joining.contains(number) && !of(*number).is_silent;
@@ -65,7 +84,7 @@ pub fn next(
         member.has_voted |= next.voters.contains(number) || now.voters.contains(number);
         member.command_set = of(*number).command_set.unwrap_or(member.command_set);
     }
-    (next != *now).then_some(next)
+    Some(next.after(now)).filter(|next| next != now)
 }
 
 fn adopt(membership: &mut Membership, plan: &Plan) {
@@ -95,7 +114,7 @@ mod tests {
                     is_silent,
                     is_heard: !is_silent,
                     is_ready: !is_silent,
-                    is_spare: true,
+                    is_stranded: false,
                     command_set: None,
                 },
             )

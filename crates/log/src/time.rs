@@ -168,6 +168,11 @@ impl AgreedTime {
         self.has_heard_both = true;
     }
 
+    /// What tells the process of `peer`, or this one, from any other: the microsecond of its first message.
+    pub fn run_of(&self, peer: Option<usize>) -> Option<u32> {
+        peer.map_or(self.run, |peer| self.paces.run_of(peer))
+    }
+
     pub fn hear(&mut self, peer: usize, reading: Reading) {
         let Reading { wall_ms, median_ms, time_ms, run, uptime_ms, basis, doubts, outages } =
             reading;

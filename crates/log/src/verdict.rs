@@ -10,14 +10,15 @@
 //! | Has the disk gone back? | What the peers have heard of it | `watermarks` |
 //! | Can it be read? | Checksums | `wal`, and the caller's store |
 //!
-//! Every commit is on one of two voters, two of three, or three of five. With fewer originals, the disks
+//! Every commit is on one of two voters, two of three, or three of five. Unless a voter has run on, those
+//! that were voted out count among them. With fewer originals, the disks
 //! cannot say whether others exist that are only not mounted, so going on takes the operator's word: see [`Doubt`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::gate::{Report, Stage, Standing, memberships_that_count};
+use crate::gate::{Report, Stage, Standing, memberships_that_count, widest};
 use crate::history::History;
 use crate::membership::Placed;
 
@@ -85,15 +86,21 @@ pub enum Step {
 pub fn judge(evidence: Evidence) -> Verdict {
     let Evidence { own, is_damaged, replica, peers: mut all, memberships, settled } = evidence;
     all.insert(replica, own);
-    let electorate =
+    let mut electorate =
         BTreeSet::from_iter(memberships.iter().flat_map(|it| it.membership.electorate()));
     let of = |replica: &usize| all.get(replica).copied().unwrap_or_default();
+    // Damaged files are only set aside, and the empty ones in their place are judged again.
+    let widest = widest(memberships, &all).filter(|_| !is_damaged);
+    let is_any_doubted = electorate.iter().any(|it| !of(it).is_original());
+    let former = widest.iter().flat_map(|it| &it.voters);
+    electorate.extend(former.filter(|it| is_any_doubted || all.contains_key(it)));
     let those = |fits: fn(&Standing) -> bool| {
         Vec::from_iter(electorate.iter().copied().filter(|it| fits(&of(it))))
     };
     let any = |fits: fn(&Standing) -> bool| all.values().any(fits);
     let survives = |lost: &[usize]| {
-        memberships.iter().all(|it| it.membership.survives(|replica| lost.contains(&replica)))
+        let mut all = memberships.iter().map(|it| &*it.membership).chain(&widest);
+        all.all(|it| it.survives(|replica| lost.contains(&replica)))
     };
     let (empty, doubted) = (those(|it| !it.is_own), those(|it| !it.is_original()));
     let are_peers_whole = survives(&[&doubted[..], &[replica]].concat())

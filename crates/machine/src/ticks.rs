@@ -72,6 +72,11 @@ impl Ticks {
         self.settled > 0
     }
 
+    /// Whether a loss of what was committed at `time` is known, or too old to matter.
+    pub fn is_settled(&self, time: Time) -> bool {
+        time <= self.settled
+    }
+
     /// Whether there is neither a tick nor the mark of a hold.
     pub fn is_blank(&self) -> bool {
         self.runs.is_empty() && !self.was_held()

@@ -54,7 +54,11 @@ impl Replica {
             return Ok(["the present replicas have yet to be recorded".into()].into());
         }
         if recorded.members != members {
-            check(&recorded.members, &members)?;
+            let has_grown = |it: &Shard| {
+                let now = it.log.membership();
+                now.voters.len() > 1 || now.is_bereft()
+            };
+            check(&recorded.members, &members, self.shards.iter().any(has_grown))?;
             let plan = Plan { revision: recorded.revision + 1, members: members.clone() };
             first.arrange(plan).await.or(Err(ArrangeError::Unavailable))?;
         }
@@ -127,9 +131,10 @@ impl Replica {
     }
 }
 
-fn check(before: &Members, after: &Members) -> Result<(), ArrangeError> {
+/// A growth can be withdrawn until it `has_grown`: until some newcomer has voted.
+fn check(before: &Members, after: &Members, has_grown: bool) -> Result<(), ArrangeError> {
     let governs = |members| planned_voters(members).len() >= GOVERNING_VOTERS_MIN;
-    if governs(before) && !governs(after) {
+    if has_grown && governs(before) && !governs(after) {
         return Err(ArrangeError::Shrinks);
     }
     for (&now, Member { address, .. }) in after {

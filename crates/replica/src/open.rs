@@ -1,12 +1,13 @@
 //! Opens a log and its store from disk.
 
-use std::path::PathBuf;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use guildhall_flow::UPKEEP_PERIOD;
-use guildhall_host::Host;
+use guildhall_host::{Disk, Host};
 use guildhall_log::{History, Log, may_refill};
 use guildhall_machine::View;
 use guildhall_machine::history::Archive;
@@ -318,5 +319,29 @@ pub async fn open_shard(
         Ok(Log::open_in(host.clone(), settings.clone(), machine, survey.history).await?)
     };
     let log = open_or_set_aside((host, config), &survey, report, &open_log).await?;
+    if log.status().copy_sign.is_some() {
+        let [current, sealed] = config.store_directories(settings.number);
+        let (disk, directories) =
+            (host.disk.clone(), [current, sealed, settings.directory.clone()]);
+        let sync = move || directories.iter().try_for_each(|it| sync_copy(&*disk, it));
+        host.threads.blocking(sync).await.map_err(StoreError::Io)?;
+    }
     Ok(Shard { state, log })
+}
+
+/// Makes a copied `directory` durable, which `cp` and `tar` do not. Blocks.
+fn sync_copy(disk: &dyn Disk, directory: &Path) -> io::Result<()> {
+    let unless_gone = |result: io::Result<()>| match result {
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::IsADirectory) => {
+            Ok(())
+        }
+        result => result,
+    };
+    for name in disk.list(directory).unwrap_or_default() {
+        unless_gone(disk.open(&directory.join(name)).and_then(|file| file.sync()))?;
+    }
+    directory.ancestors().take(2).try_for_each(|it| unless_gone(disk.sync_dir(it)))?;
+    // Its name may be new too, in a directory that this user need not be able to read.
+    let _ = directory.ancestors().nth(2).map(|it| disk.sync_dir(it));
+    Ok(())
 }

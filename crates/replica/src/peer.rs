@@ -227,6 +227,8 @@ pub enum ReplicaRequest {
     Leases { server: Hint, round: crate::lease_round::Round },
     /// By a process with no log: where are the server's replicas?
     Replicas,
+    /// The asker has applied commands, up to this time, that its leader lacks. `Yes` once the groups are held.
+    WentBack { shown: Time },
 }
 
 /// The answer to a [`PeerRequest`] or a [`ReplicaRequest`], unless that is a redirect or a problem.

@@ -47,7 +47,7 @@ pub async fn hold_all(replica: &Replica, since: Time, shown: Time) -> Option<()>
     tracing::error!(
         since,
         shown,
-        "holding all groups: a witness shows that this server's disks have gone back"
+        "holding all groups: a witness or a replica shows that this server's disks have gone back"
     );
     let hold = Command::WentBack { since, shown };
     // The first log goes last, since from then on the ticks show nothing.

@@ -96,7 +96,7 @@ pub struct ShardState {
 
 impl guildhall_log::Restarts for ShardState {
     fn origin(&self, history: guildhall_log::History) -> guildhall_log::Origin {
-        self.stop_marks.origin(history, self.config.has_witness())
+        self.stop_marks.origin(history)
     }
 
     fn command(

@@ -29,11 +29,9 @@ impl StopMarks {
         Self { log, names }
     }
 
-    /// A witness records each start, and so would show a copy of a clean stop.
-    pub fn origin(&self, history: History, has_witness: bool) -> Origin {
+    pub fn origin(&self, history: History) -> Origin {
         match self.names.contains(&self.name(history)) {
-            _ if self.names.contains(&seeded_mark(self.log)) => Origin::Witnessed,
-            true if has_witness => Origin::Witnessed,
+            _ if self.names.contains(&seeded_mark(self.log)) => Origin::Seeded,
             true => Origin::Clean,
             false => Origin::Unclean,
         }

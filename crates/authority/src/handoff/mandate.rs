@@ -30,13 +30,16 @@ pub(super) fn check_admission(replica: &Replica, chain: &Chain) -> Answer<()> {
 }
 
 /// The same for a group that is to be served here. A standby's copy is never the only one.
-pub(super) fn check_handoff(replica: &Replica, chain: &Chain) -> Answer<()> {
+pub(super) async fn check_handoff(authority: &Authority, chain: &Chain) -> Answer<()> {
+    let replica = &authority.replica;
+    check_admission(replica, chain)?;
+    authority.check_recorded().await?;
     if replica.shards[0].view().is_emptied()
         && chain.current().server != replica.config.key.public()
     {
         return Err(Problem::NotAllowed.into());
     }
-    check_admission(replica, chain)
+    Ok(())
 }
 
 /// Ends an offer unless the owner's mandate is here, or soon comes.
@@ -81,7 +84,7 @@ impl Authority {
             }
             return Ok(Frame::Done);
         };
-        check_handoff(replica, &claimed)?;
+        check_handoff(self, &claimed).await?;
         let bytes = COMMAND_BYTES + 2 * terms.all_heads().count() * size_of::<Head>();
         let _booking = replica.space.book(Floor::Copies, bytes).await?;
         let now = shard.log.now();

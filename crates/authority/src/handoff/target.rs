@@ -100,7 +100,7 @@ pub async fn offer(
     {
         return Err(bad_request("the offer is not the authority's, on its owner's order"));
     }
-    check_handoff(&authority.replica, &claimed)?;
+    check_handoff(authority, &claimed).await?;
     check_time(&authority.tenure(id), caller)?;
     let _booking =
         authority.replica.space.book(Floor::Copies, records.len() * COMMAND_BYTES).await?;
@@ -200,6 +200,7 @@ pub async fn copy(
     let propose = async |step| shard.propose(&Command::Target { tenure: id, attempt, step }).await;
     if matches!(then, NextStep::Promise(_)) {
         check_time(local, caller)?;
+        local.authority.check_recorded().await?;
     }
     let is_unpromised =
         |view: &View| incoming(view, id, attempt, caller).is_some_and(|(_, it)| it.ready.is_none());

@@ -24,7 +24,7 @@ use crate::entry::{Entry, Position, count_through};
 use crate::replica::{CallError, Follower, Replica};
 use crate::timing::SHORT_CALL;
 use crate::wire::{Answer, Append, Purpose, Request};
-use crate::{echoes, fitness};
+use crate::{echoes, fitness, zones};
 
 /// So that new entries need not wait for the last request's round trip.
 const REQUESTS_IN_FLIGHT_MAX: usize = 3;
@@ -177,9 +177,12 @@ impl PeerClient {
                     replica.wake();
                 }
                 note(&|follower| follower.acknowledged(count_through(last), ack));
+                replica.acknowledged.notify_waiters();
                 // Step 6 of the start rule. openraft would commit on the followers' word alone.
                 let own_sync = fitness::until_synced(replica, last, *peer, ack);
                 timeout(WAIT_LIMIT, own_sync).await.map_err(|_| CallError::OwnDisk)?;
+                let spread = zones::until_spread(replica, count_through(last));
+                timeout(WAIT_LIMIT, spread).await.map_err(|_| CallError::Silent)?;
                 Ok(Ok(last.map(Into::into)))
             }
             _ => Err(CallError::Unfitting),

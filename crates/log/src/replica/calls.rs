@@ -72,6 +72,7 @@ impl Replica {
         self.losses.find(letter.loss_term);
         self.restarts.find(letter.restart_term);
         self.wal.hear(letter.watermarks);
+        crate::zones::hear(self, &letter.extensions);
         Ok(letter.body)
     }
 

@@ -24,6 +24,8 @@ pub struct Follower {
     pub unanswered_since: Option<Instant>,
     /// When its process was found to be gone, if it has not answered since.
     pub gone_at: Option<Instant>,
+    /// When another follower last said that this one was looking for a leader.
+    pub stranded_at: Option<Instant>,
     /// Its watch has ended, and it has not been asked since whether it is still there.
     pub has_hung_up: bool,
     /// Its last answer, if that was a yes.
@@ -43,7 +45,7 @@ struct Round {
 impl Follower {
     pub fn answered(&mut self, sent_at: Instant) {
         self.answered_at = self.answered_at.max(Some(sent_at));
-        (self.unanswered_since, self.gone_at) = (None, None);
+        (self.unanswered_since, self.gone_at, self.stranded_at) = (None, None, None);
     }
 
     /// Returns whether that is news.

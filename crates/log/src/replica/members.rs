@@ -17,6 +17,11 @@ impl Replica {
         self.wal.is_sole_voter()
     }
 
+    /// See [`Membership::is_bereft`].
+    pub fn is_bereft(&self) -> bool {
+        self.wal.is_sole_voter() && self.membership().is_bereft()
+    }
+
     pub fn is_voter(&self, replica: usize) -> bool {
         self.membership().voters.contains(&replica)
     }

@@ -58,6 +58,8 @@ pub struct Replica {
     pub writes: Beat,
     /// Why this replica has stopped by itself.
     pub failure: watch::Sender<Option<String>>,
+    /// Whether it has stopped because its leader [lacks](crate::cut_off) what was committed here.
+    pub cut_off: watch::Sender<bool>,
     /// Whether it has ever passed the gate.
     pub has_started: watch::Sender<bool>,
     /// Whether a peer's call to this replica's address has come here, since it last left Raft.
@@ -81,6 +83,8 @@ pub struct Replica {
     pub reconsider: Notify,
     /// Tells a leader to look whether the membership should change.
     pub review: Notify,
+    /// A follower has acknowledged entries.
+    pub acknowledged: Notify,
     /// Starts the round-trip probe.
     pub call_was_slow: Notify,
     /// What that has found.
@@ -155,6 +159,8 @@ impl Replica {
             plan: None,
             hurried_until: None,
             late: <_>::default(),
+            unanswering: <_>::default(),
+            sought_at: [None; REPLICAS_MAX],
             lost: <_>::default(),
             lost_at: Instant::now(),
             trims: VecDeque::new(),
@@ -169,6 +175,8 @@ impl Replica {
         Self {
             contacts: Mutex::new(Contacts::new(&config.members)),
             review: Notify::new(),
+            acknowledged: Notify::new(),
+            cut_off: watch::Sender::new(false),
             time: Mutex::new(AgreedTime::new(is_alone, mark.time, time)),
             losses: Findings::new(mark.loss_term),
             restarts: Findings::new(0),

@@ -24,7 +24,8 @@ impl Replica {
 
     /// This leader's `peer` has answered a request that was sent `at` that time.
     pub fn note_answer(&self, peer: usize, at: Instant, is_resting: bool) {
-        let (voters, mut state) = (&self.membership().voters, self.state.lock());
+        let membership = self.membership();
+        let (voters, mut state) = (&membership.voters, self.state.lock());
         let is_back =
             state.followers[peer].gone_at.is_some() || state.followers[peer].ack.is_none();
         state.followers[peer].answered(at);
@@ -35,7 +36,12 @@ impl Replica {
         // The others' answers to this round are yet to come, if theirs are from before a rest.
         let is_recent =
             |quorum_at: &Instant| *quorum_at + state.delays.stretch(CAMPAIGN_AFTER) >= at;
-        let contact_at = quorum_at.filter(is_recent).filter(|_| voters.contains(&peer));
+        let has_answered = |it: usize| {
+            it == self.config.replica
+                || state.followers[it].answered_at.is_some_and(|at| is_recent(&at))
+        };
+        let counts = voters.contains(&peer) && membership.spans(has_answered);
+        let contact_at = quorum_at.filter(is_recent).filter(|_| counts);
         drop(state);
         contact_at.inspect(|quorum_at| self.touch(at.min(*quorum_at), is_resting));
     }

@@ -72,6 +72,10 @@ pub struct State {
     pub settled: BTreeSet<Doubt>,
     /// The replicas that a start has waited for in vain, although it did not need them.
     pub late: BTreeSet<usize>,
+    /// The replicas that have not answered a start's last question to them.
+    pub unanswering: BTreeSet<usize>,
+    /// When each peer last asked for a vote, or where this replica stands.
+    pub sought_at: [Option<Instant>; REPLICAS_MAX],
     /// The replicas that the operator has given up. That counts until there is a leader.
     pub lost: BTreeSet<usize>,
     pub lost_at: Instant,

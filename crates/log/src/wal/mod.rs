@@ -201,6 +201,11 @@ impl Wal {
         self.state.lock().slots.meets(position)
     }
 
+    /// That of the entry at `index`, if it is held or was the last to be trimmed.
+    pub fn position_at(&self, index: u64) -> Option<Position> {
+        self.state.lock().slots.position_at(index)
+    }
+
     pub fn damage(&self) -> Option<String> {
         self.state.lock().damage.clone()
     }

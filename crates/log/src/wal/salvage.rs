@@ -61,7 +61,9 @@ pub fn salvage(
         records.push(format::Record::Entry(entry));
     }
     files.lineage.history = files.lineage.history.or(history);
-    if will_change {
+    // A lone log has nobody to be refilled from, so it goes on as from a restore.
+    files.is_copy |= files.is_alone;
+    if will_change || files.is_alone {
         let draws = [(); 2].map(|()| u64::from_le_bytes(host.random.bytes()));
         files.lineage = Lineage::of(files.lineage.successor(draws));
     }

@@ -65,6 +65,11 @@ impl Slots {
         position == self.trimmed || position.is_some_and(held)
     }
 
+    pub fn position_at(&self, index: u64) -> Option<Position> {
+        let held = self.range(index..index + 1).next().map(|slot| slot.position);
+        held.or(self.trimmed.filter(|it| it.index == index))
+    }
+
     /// The part of `indexes` that is held.
     pub fn range(&self, indexes: Range<u64>) -> impl Iterator<Item = &Slot> {
         let start = self.rank(indexes.start);

@@ -56,6 +56,8 @@ pub struct Cluster {
     pub logs: Mutex<[u8; REPLICAS_MAX]>,
     pub addresses: Mutex<Vec<Arc<str>>>,
     pub learners: Mutex<BTreeSet<usize>>,
+    /// A letter for each of the first replicas.
+    pub zones: Mutex<&'static str>,
     pub command_sets: Mutex<[u32; REPLICAS_MAX]>,
     pub checkpoint_every: Mutex<Option<usize>>,
     /// In place of each host's own, from its next start.
@@ -95,6 +97,7 @@ impl Cluster {
             logs: Mutex::new([3; REPLICAS_MAX]),
             addresses: Mutex::new((0..replicas).map(|index| format!("r{index}").into()).collect()),
             learners: Mutex::default(),
+            zones: Mutex::default(),
             command_sets: Mutex::new([1; REPLICAS_MAX]),
             checkpoint_every: Mutex::default(),
             random: Mutex::default(),
@@ -151,6 +154,9 @@ impl Cluster {
             .lock()
             .iter()
             .for_each(|it| members.get_mut(it).unwrap().duty = Duty::Learner);
+        for (member, zone) in members.values_mut().zip(self.zones.lock().chars()) {
+            member.zone = Some(zone.into());
+        }
         let (logs, directory) = (self.logs.lock()[replica], "/log".into());
         let command_set = self.command_sets.lock()[replica];
         Config { number: self.number, logs, server: KEY, replica, members, command_set, directory }

@@ -228,3 +228,23 @@ fn renewing_the_files_of_a_log_with_no_entries_mends_any_damage() {
         cluster.check().await;
     });
 }
+
+/// K2415
+#[test]
+fn a_lone_log_that_is_salvaged_records_a_loss_under_a_new_name() {
+    run(async {
+        let (cluster, image) = used(1).await;
+        cluster.start(0).await;
+        let history = cluster.log(0).history();
+        cluster.kill(0);
+        cluster.node(0).disk().restore(&image);
+        cluster.node(0).disk().flip_bit(Path::new("/log/wal.index"), 200);
+        let host = cluster.node(0).start(None);
+        let mark = guildhall_log::Machine::opened_mark(&crate::ledger::Ledger::open(&host));
+        assert!(guildhall_log::salvage(&host, &cluster.config(0), mark, false).unwrap().is_some());
+        cluster.record.lock().expects_loss = true;
+        cluster.start(0).await;
+        cluster.check().await;
+        assert_ne!(cluster.log(0).history(), history);
+    });
+}

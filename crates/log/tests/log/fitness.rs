@@ -54,6 +54,19 @@ fn a_leader_that_gets_no_large_packets_loses_the_lead_and_no_write_fails() {
     }
 }
 
+/// K2409
+#[test]
+fn so_it_does_if_they_all_come_through_a_learner() {
+    for seed in 0..4 {
+        run(async {
+            let cluster = crate::members::running(seed, 4, &[3]).await;
+            cluster.world.drop_large_requests("r0");
+            cluster.propose(3, &LARGE).await.unwrap();
+            assert_quick_for_good(&cluster, 3).await;
+        });
+    }
+}
+
 #[test]
 fn a_follower_that_reaches_nobody_with_large_packets_unseats_nobody() {
     run(async {

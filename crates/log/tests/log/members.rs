@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::{Cluster, ms, seconds, until, within};
 
-async fn running(seed: u64, replicas: usize, learners: &[usize]) -> Arc<Cluster> {
+pub async fn running(seed: u64, replicas: usize, learners: &[usize]) -> Arc<Cluster> {
     let cluster = Cluster::new(seed, replicas, 0);
     cluster.learners.lock().extend(learners);
     cluster.start_all().await;
@@ -18,11 +18,11 @@ async fn running(seed: u64, replicas: usize, learners: &[usize]) -> Arc<Cluster>
     cluster
 }
 
-fn voters(cluster: &Cluster, replica: usize) -> Vec<usize> {
+pub fn voters(cluster: &Cluster, replica: usize) -> Vec<usize> {
     cluster.log(replica).committed_membership().voters.iter().copied().collect()
 }
 
-async fn until_voters(cluster: &Cluster, replica: usize, expected: &[usize]) {
+pub async fn until_voters(cluster: &Cluster, replica: usize, expected: &[usize]) {
     until(&format!("voters {expected:?}"), || voters(cluster, replica) == expected).await;
 }
 
@@ -43,7 +43,7 @@ pub async fn arrange(
     log.arrange(Plan { revision, members }).await.is_ok()
 }
 
-async fn assert_serves_within(cluster: &Cluster, replica: usize, limit_ms: u64) {
+pub async fn assert_serves_within(cluster: &Cluster, replica: usize, limit_ms: u64) {
     let began = Instant::now();
     while cluster.propose(replica, b"").await.is_err() {
         assert!(began.elapsed() < ms(limit_ms), "{:?}", cluster.status(replica));
@@ -282,9 +282,13 @@ fn if_one_of_the_last_two_is_lost_the_log_goes_on_once_the_operator_says_so() {
             sleep(seconds(seed % 3 * 5)).await;
             assert!(cluster.propose(kept, b"").await.is_err());
             cluster.log(kept).give_up(BTreeSet::from([lost]));
+            if seed / 4 == 0 {
+                sleep(seconds(5)).await;
+                assert!(cluster.propose(kept, b"").await.is_err());
+                cluster.start(2).await;
+            }
             assert_serves_within(&cluster, kept, 5000).await;
-            assert_eq!(voters(&cluster, kept).contains(&2), seed / 4 > 0);
-            cluster.start(2).await;
+            assert!(voters(&cluster, kept).contains(&2));
             cluster.check().await;
             // The word was wrong, and it comes back.
             cluster.start(lost).await;

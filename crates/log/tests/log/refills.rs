@@ -10,6 +10,13 @@ use crate::cluster::{Cluster, ms, seconds, until};
 
 /// Replica 2 has begun a refill that takes 20 s, and replica 1's disk is lost.
 async fn lose_one_during_a_refill(seed: u64) -> Arc<Cluster> {
+    let cluster = refilling(seed).await;
+    cluster.kill(1);
+    cluster.node(1).disk().wipe();
+    cluster
+}
+
+async fn refilling(seed: u64) -> Arc<Cluster> {
     let cluster = Cluster::running(seed).await;
     cluster.set_checkpoint_every(3);
     cluster.write(0, 10).await;
@@ -20,9 +27,27 @@ async fn lose_one_during_a_refill(seed: u64) -> Arc<Cluster> {
     window.lock().fetch_time = seconds(20);
     until("the refill", || window.lock().fetches == 1).await;
     until("its vote", || cluster.log(1).committed_membership().voters.len() == 3).await;
-    cluster.kill(1);
-    cluster.node(1).disk().wipe();
     cluster
+}
+
+/// K2403
+#[test]
+fn no_whole_voter_is_voted_out_in_favour_of_one_that_is_being_refilled() {
+    for seed in 0..6 {
+        run(async {
+            let cluster = refilling(seed).await;
+            if seed % 2 == 0 {
+                cluster.node(1).pause();
+                sleep(seconds(5)).await;
+                cluster.node(1).resume();
+            } else {
+                cluster.kill(1);
+                sleep(seconds(2)).await;
+                cluster.start(1).await;
+            }
+            crate::members::assert_serves_within(&cluster, 0, 2000).await;
+        });
+    }
 }
 
 #[test]

@@ -1,18 +1,21 @@
-//! Compares a replica's state with its peers', and stops the one that differs from both.
+//! Compares a replica's state with its peers', and stops the one that differs from most voters.
 //!
-//! Replicas apply one log, so only a bug or a failing machine can make them differ. One that went
-//! on would sign other commits for the same positions.
+//! Replicas apply one log, so only a bug, a failing machine or a rollback of the voters can make them
+//! differ. One that went on would sign other commits for the same positions.
 
 use std::sync::atomic::Ordering;
 
-use futures::StreamExt;
+use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt};
 use guildhall_flow::UPKEEP_PERIOD;
 use guildhall_machine::{Command, Digest, period};
+use guildhall_protocol::Time;
 
 use crate::peer::{PeerFrame, ReplicaRequest, ask_replica};
 use crate::shard::Shard;
 use crate::shard_state::ShardState;
+use crate::{Answer, Replica, hold_all};
 
 /// Enough for a peer that is a few minutes behind.
 const DIGESTS_KEPT: usize = 32;
@@ -22,31 +25,71 @@ fn marker(log: u8) -> String {
     format!("diverged-{log}")
 }
 
+/// `None` if there is no marker. Otherwise the time up to which this replica is ahead of the voters, if it is.
+fn read_marker(ShardState { host, config, .. }: &ShardState, log: u8) -> Option<Option<Time>> {
+    let (file, mut time) = (host.disk.open(&config.directory.join(marker(log))).ok()?, [0; 4]);
+    Some(file.read_at(0, &mut time).ok().map(|()| Time::from_le_bytes(time)))
+}
+
 pub fn compare(shard: Shard) -> impl Future<Output = ()> {
-    let (ShardState { host, config, .. }, log) = (&*shard.state, shard.log.status().number);
-    let is_marked = host.disk.list(&config.directory).is_ok_and(|it| it.contains(&marker(log)));
+    let log = shard.log.status().number;
+    let marked = read_marker(&shard.state, log);
     async move {
         let ShardState { host, config, comparison, .. } = &*shard.state;
-        if !is_marked {
-            until_outvoted(&shard, log).await;
-        }
+        let ahead = match marked {
+            Some(ahead) => ahead,
+            None => tokio::select! {
+                biased;
+                () = shard.log.until_cut_off() => Some(shard.view().time),
+                () = until_outvoted(&shard, log) => None,
+            },
+        };
+        let cause = match ahead {
+            Some(_) => "has commits that the voters have lost",
+            None => "differs from most voters, which you should report",
+        };
         tracing::error!(
             log,
-            "stopping: this replica's state differs from both other replicas'. Move its data \
-             aside and start it again to refill it, and please report this"
+            "stopping: this replica {cause}. Move its data aside and start it again to refill it"
         );
         comparison.has_diverged.store(true, Ordering::Relaxed);
         let (disk, directory) = (host.disk.clone(), config.directory.clone());
         let mark = host.threads.blocking(move || {
-            if !is_marked {
-                disk.create(&directory.join(marker(log)))?.sync()?;
+            if marked.is_none() {
+                let file = disk.create(&directory.join(marker(log)))?;
+                ahead.map_or(Ok(()), |time| file.append(&time.to_le_bytes()))?;
+                file.sync()?;
             }
             disk.sync_dir(&directory)
         });
-        if let ((), Err(error)) = tokio::join!(shard.log.shutdown(), mark) {
+        let tell = OptionFuture::from(ahead.map(|shown| tell_of_rollback(&shard.state, shown)));
+        let mark = mark.inspect_err(|error| {
             tracing::error!(log, %error, "cannot record that this replica must stay stopped");
-        }
+        });
+        let _ = tokio::join!(biased; shard.log.shutdown(), mark, tell);
     }
+}
+
+/// Returns once a fellow has held the groups.
+async fn tell_of_rollback(ShardState { host, config, .. }: &ShardState, shown: Time) {
+    let request = ReplicaRequest::WentBack { shown };
+    loop {
+        for peer in config.peers() {
+            if let Some(PeerFrame::Yes) = ask_replica(host, config, peer, &request).await {
+                return;
+            }
+        }
+        tokio::time::sleep(UPKEEP_PERIOD).await;
+    }
+}
+
+/// The fellow's end. Nothing says where the two histories parted, so all time is in doubt.
+pub(super) async fn hold_for(replica: &Replica, shown: Time) -> Answer<PeerFrame> {
+    let first = &replica.shards[0];
+    if !first.confirmed_view().await?.ticks.is_settled(shown) {
+        hold_all(replica, 0, shown.max(first.log.now())).await.ok_or(PeerFrame::No)?;
+    }
+    Ok(PeerFrame::Yes)
 }
 
 async fn until_outvoted(shard: &Shard, log: u8) {
@@ -79,7 +122,7 @@ async fn until_outvoted(shard: &Shard, log: u8) {
             }
         }
         if !is_shared {
-            match poll(&shard.state, log).await {
+            match poll(shard, log).await {
                 Some(true) => is_shared = true,
                 Some(false) => return,
                 None => {}
@@ -92,10 +135,15 @@ async fn until_outvoted(shard: &Shard, log: u8) {
     }
 }
 
-/// `true` if a peer shares this replica's latest digest, and `false` if most have others.
-async fn poll(ShardState { host, config, comparison, .. }: &ShardState, log: u8) -> Option<bool> {
+/// `true` if a voter shares this replica's latest digest, and `false` if most have others. Those that are
+/// voted out count too.
+async fn poll(shard: &Shard, log: u8) -> Option<bool> {
+    let (ShardState { host, config, comparison, .. }, now) =
+        (&*shard.state, shard.log.membership());
+    let voters = &guildhall_log::planned_voters(&now.members) | &now.voters;
     let (ours, request) = (comparison.digests.lock().clone(), ReplicaRequest::Digests { log });
-    let answers = config.peers().map(|peer| ask_replica(host, config, peer, &request));
+    let others = voters.iter().filter(|it| **it != config.replica);
+    let answers = others.map(|peer| ask_replica(host, config, *peer, &request));
     let (mut answers, mut against) = (FuturesUnordered::from_iter(answers), 0);
     while let Some(answer) = answers.next().await {
         let Some(PeerFrame::Digests(theirs)) = answer else { continue };
@@ -106,5 +154,5 @@ async fn poll(ShardState { host, config, comparison, .. }: &ShardState, log: u8)
             _ => {}
         }
     }
-    (against >= 2 && 2 * against > config.lineup().members().len()).then_some(false)
+    (against >= 2 && 2 * against > voters.len()).then_some(false)
 }

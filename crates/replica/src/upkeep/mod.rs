@@ -98,6 +98,7 @@ pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answe
             let shard = replica.shards.get(usize::from(log)).ok_or(PeerFrame::No)?;
             return Ok(PeerFrame::Digests(shard.state.comparison.digests.lock().clone()));
         }
+        ReplicaRequest::WentBack { shown } => return compare::hold_for(replica, shown).await,
         ReplicaRequest::Announce { tenure, successor } => {
             replica.announce(tenure, &successor);
             return Ok(PeerFrame::Yes);

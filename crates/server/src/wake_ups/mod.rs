@@ -67,7 +67,11 @@ impl Server {
             watches.push(Watched { group, record, heads, streams, offers });
         }
         self.check_signed(home, claims).await?;
-        check_supported(first.switch_on(Sleeper::COMMAND_SET).await?)?;
+        if !first.switch_on(Sleeper::COMMAND_SET).await? {
+            check_supported(first.log.membership().command_set() >= Sleeper::COMMAND_SET)?;
+            // Every replica had it when it last answered.
+            return Err(Problem::Unavailable.into());
+        }
         let (id, since) = (self.replica.host.random.below(u64::MAX), first.log.now());
         let sleeper = Sleeper { user, endpoint, key_number, id, since, watches };
         let command = Command::Sleep(SleepStep::Begin(sleeper));

@@ -1,7 +1,7 @@
 //! Servers that go back or are cut off, and serve what they should not, or nothing.
 
 use guildhall_protocol::Policy;
-use guildhall_server::{Config, Reopening};
+use guildhall_server::Reopening;
 
 use crate::harness::*;
 use crate::stage::*;
@@ -25,9 +25,8 @@ fn a_reverted_source_that_its_successor_cannot_reach_confirms_nothing() {
 #[test]
 fn a_standby_that_was_dismissed_while_the_witness_was_down_bars_no_later_reopening() {
     let is_reopened = async |is_down| {
-        let config = Config { witness: Some(config("witness", 1).hint()), ..config("first", 3) };
-        let scene = Scene::configured(1, config, Policy::Full).await;
-        let (witness, home) = (scene.home("witness").await, scene.home("home").await);
+        let (scene, witness) = Scene::witnessed().await;
+        let home = scene.home("home").await;
         let standby = scene.site("standby").await;
         drop(scene.join(&scene.resident(&home).await).await);
         scene.owner.set_standby(Some(&standby.hint())).await.unwrap();

@@ -59,6 +59,16 @@ impl Scene {
         Self::on(world, first, history).await
     }
 
+    /// At a server that names a witness of one process, which is returned too.
+    pub async fn witnessed() -> (Self, Site) {
+        let world = World::new(1);
+        world.set_delay(ms(1), ms(2));
+        let witness = Site::new(&world, config("witness", 1), false).await;
+        let named = Config { witness: Some(witness.hint()), ..config("first", 3) };
+        let first = Site::new(&world, named, false).await;
+        (Self::on(world, first, Policy::Full).await, witness)
+    }
+
     pub async fn on(world: World, first: Site, history: Policy) -> Self {
         let (founder, _) = client(&world.node("owner:0"), key_of("owner"), Options::default());
         let owner = founder.found(&first.hint(), "Guild", history).await.unwrap();

@@ -168,9 +168,14 @@ impl Site {
 
     /// Stops every replica in good order.
     pub async fn stop_all(&self) {
-        let running = Vec::from_iter(self.running.lock().iter_mut().filter_map(Option::take));
+        self.stop(self.replicas()).await;
+    }
+
+    pub async fn stop(&self, replicas: std::ops::Range<usize>) {
+        let running =
+            Vec::from_iter(replicas.clone().filter_map(|it| self.running.lock()[it].take()));
         join_all(running.iter().map(|server| server.shutdown())).await;
-        self.each(Node::power_loss);
+        replicas.for_each(|replica| self.node(replica).power_loss());
     }
 
     pub async fn try_start(&self, replica: usize) -> Result<(), OpenError> {
@@ -188,7 +193,8 @@ impl Site {
         let random = Some(host.random.clone()).filter(|_| !self.predictable);
         let random = Arc::new(Dice { random, constant: self.key().0, seeds: self.seeds.clone() });
         let config = Config { replica, ..self.config.clone() };
-        let memory_bytes = self.memory_bytes.lock()[replica].unwrap_or(host.memory_bytes);
+        let memory_bytes = self.memory_bytes.lock().get(replica).copied().flatten();
+        let memory_bytes = memory_bytes.unwrap_or(host.memory_bytes);
         let server = Server::open(Host { random, memory_bytes, ..host }, config).await?;
         node.serve(server.clone());
         self.running.lock()[replica] = Some(server);

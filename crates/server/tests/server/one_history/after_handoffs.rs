@@ -1,7 +1,5 @@
 //! A former source can be named as the standby after a handoff that met a crash.
 
-use guildhall_protocol::Policy;
-use guildhall_server::Config;
 use guildhall_testhost::Uplink;
 
 use crate::harness::*;
@@ -9,9 +7,8 @@ use crate::stage::*;
 
 /// A group, its standby, and its server's witness.
 async fn witnessed() -> (Scene, Site, Site) {
-    let config = Config { witness: Some(config("witness", 1).hint()), ..config("first", 3) };
-    let scene = Scene::configured(1, config, Policy::Full).await;
-    let (witness, standby) = (scene.home("witness").await, scene.site("standby").await);
+    let (scene, witness) = Scene::witnessed().await;
+    let standby = scene.site("standby").await;
     scene.owner.set_standby(Some(&standby.hint())).await.unwrap();
     sleep(seconds(15)).await;
     assert_eq!(scene.owner.standby().await.unwrap().unwrap().witness, Some(witness.key()));

@@ -5,7 +5,6 @@ use guildhall_protocol::verify::Commit;
 use guildhall_protocol::{
     Addressed, Content, Frame, Policy, Refusal, Setting, StreamId, TailMode, Window,
 };
-use guildhall_server::Config;
 use guildhall_testhost::World;
 
 use crate::harness::*;
@@ -123,11 +122,9 @@ fn one_backup_that_is_reopened_twice_shares_no_position_whatever_is_drawn() {
 }
 
 #[test]
-fn with_a_witness_only_an_unclean_stop_of_all_makes_a_jump_and_only_in_streams_that_are_written() {
+fn only_a_stop_of_all_makes_a_jump_with_a_witness_too_and_only_in_streams_that_are_written() {
     run(async {
-        let config = Config { witness: Some(config("witness", 1).hint()), ..config("first", 3) };
-        let scene = Scene::configured(1, config, Policy::Full).await;
-        let _witness = scene.home("witness").await;
+        let (scene, _witness) = Scene::witnessed().await;
         let (site, circle, stranger) =
             (&scene.first, scene.circle(&[]).await, scene.member().await);
         let mut last = scene.say("first").await;
@@ -136,13 +133,11 @@ fn with_a_witness_only_an_unclean_stop_of_all_makes_a_jump_and_only_in_streams_t
             site.start(replica).await;
             site.settle().await;
         }
-        for _ in 0..2 {
-            site.stop_all().await;
-            site.start_all().await;
-            assert_eq!(std::mem::replace(&mut last, scene.say("next").await) + 1, last);
-        }
+        assert_eq!(std::mem::replace(&mut last, scene.say("next").await) + 1, last);
+        site.stop_all().await;
+        site.start_all().await;
+        assert!(std::mem::replace(&mut last, scene.say("next").await) + (1 << 28) < last);
 
-        // The marks of those clean stops are gone.
         for _ in 0..2 {
             cut_power(site).await;
             site.settle().await;
@@ -153,14 +148,16 @@ fn with_a_witness_only_an_unclean_stop_of_all_makes_a_jump_and_only_in_streams_t
         assert!(jumped > last + (1 << 28));
         // A checkpoint keeps what is due, and what is done.
         scene.trim_log().await;
-        site.stop_all().await;
-        site.start_all().await;
+        for replica in site.replicas() {
+            site.stop(replica..replica + 1).await;
+            site.start_all().await;
+        }
         scene.say("again").await;
         // No entry from before the cuts can make this one.
         sleep(seconds(300)).await;
         let younger = scene.circle(&[]).await;
         scene.repeat(younger, "new", 1).await;
-        for (stream, count) in [(scene.stream, 1), (circle, 0), (younger, 0)] {
+        for (stream, count) in [(scene.stream, 2), (circle, 0), (younger, 0)] {
             assert_eq!(jumps(&scene.owner, stream).await, count);
         }
         scene.repeat(circle, "at last", 2).await;

@@ -150,9 +150,8 @@ fn a_server_with_no_third_is_not_rescued_from_while_it_may_sign() {
 #[test]
 fn a_source_that_goes_back_to_just_before_its_handoff_is_told_so_by_its_witness() {
     run(async {
-        let config = Config { witness: Some(config("witness", 1).hint()), ..config("first", 3) };
-        let scene = Scene::configured(1, config, Policy::Full).await;
-        let (_witness, second) = (scene.home("witness").await, scene.site("second").await);
+        let (scene, _witness) = Scene::witnessed().await;
+        let second = scene.site("second").await;
         let absent = scene.member().await;
         // Just after a tick, so that the next comes too late.
         sleep(seconds(21)).await;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use guildhall_client::Error;
 use guildhall_protocol::{Content, Policy, Problem, Refusal, StreamId};
-use guildhall_server::{PushService, Pushed};
+use guildhall_server::{Config, PushService, Pushed};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -103,6 +103,24 @@ fn a_user_with_offers_is_woken_by_each_further_one_and_by_no_change_of_leader() 
         offer().await;
         assert_eq!(service.count().await, 1);
     });
+}
+
+/// K2412
+#[test]
+fn a_replica_that_is_down_is_not_taken_for_one_of_an_older_release() {
+    for command_set in [2, Config::COMMAND_SET] {
+        run(async {
+            let scene = Scene::new(Policy::Full).await;
+            let home = scene.site_with(Config { command_set, ..config("home", 3) }).await;
+            let (_service, user) = (Service::at(&home), sleeper(&scene, &home).await);
+            sleep(seconds(5)).await;
+            home.crash(2);
+            let asked = doze(&user, PHONE, &[]).await;
+            // Only a server that has just been upgraded has yet to switch them on.
+            let is_put_off = command_set == 2 && matches!(asked, Err(Error::Unreachable { .. }));
+            assert!(asked.is_ok() || is_put_off, "{asked:?}");
+        });
+    }
 }
 
 #[test]

@@ -1,9 +1,11 @@
 //! A replica whose state differs from both others' stops, and they go on.
 
-use guildhall_protocol::{Chain, Content, Entry, Genesis, Policy, Record};
-use guildhall_server::Config;
+use futures::future::join_all;
+use guildhall_client::Error;
+use guildhall_protocol::{Chain, Content, Entry, Frame, Genesis, Policy, Record};
 use guildhall_server::seed::Seed;
-use guildhall_testhost::Image;
+use guildhall_server::{Config, Placement};
+use guildhall_testhost::{Image, World};
 
 use crate::harness::*;
 
@@ -105,4 +107,56 @@ fn a_replica_that_differs_shows_nobody_its_own_history() {
         let (odd, even) = (head(1).await, head(0).await.unwrap());
         assert!(odd.ok().is_none_or(|odd| odd == even), "K67: it has signed its own history");
     });
+}
+
+/// K2405
+#[test]
+fn learners_that_are_ahead_of_a_rollback_sign_nothing_and_have_the_groups_held_once() {
+    // The voters take fewer entries than they lost, or more. Both starts from the snapshot elect alike.
+    for (seed, later) in (0..3).flat_map(|seed| [(seed, 0), (seed, 40)]) {
+        run(async {
+            let world = World::new(seed);
+            let placement = Placement::new(<_>::default(), [3, 4, 5].into());
+            let first = Site::new(&world, Config { placement, ..config("first", 6) }, false).await;
+            let scene = Scene::on(world, first, Policy::Full).await;
+            let (site, wire, writer) = (&scene.first, scene.wire(None), scene.member().await);
+            let start = async || drop(join_all((0..3).map(|replica| site.start(replica))).await);
+            (0..3).for_each(|replica| site.crash(replica));
+            let disks = site.back_up();
+            start().await;
+            scene.repeat(scene.stream, "lost", 5).await;
+            site.settle().await;
+            (3..6).for_each(|learner| scene.world.isolate(site.node(learner).address()));
+            for (replica, disk) in disks.iter().enumerate().take(3) {
+                site.crash(replica);
+                site.node(replica).disk().restore(disk);
+            }
+            start().await;
+            sleep(seconds(3)).await;
+            for _ in 0..later {
+                writer.group.send_text(scene.stream, "later").await.unwrap();
+            }
+
+            scene.world.heal();
+            for _ in 0..50 {
+                let entry = wire.entry(&writer.key, scene.stream, text("through a learner"));
+                let answer = wire.call((site, 3), &wire.submit(vec![entry])).await;
+                assert!(
+                    !matches!(answer, Frame::Verdicts(_)),
+                    "seed {seed}, {later}: a learner signed"
+                );
+                sleep(ms(200)).await;
+            }
+            assert_eq!(stopped(site), [3, 4, 5]);
+            let read = writer.group.snapshot().await;
+            assert_eq!(read.err(), Some(Error::Stopped { server: site.key() }));
+
+            assert_eq!(site.server(0).reopen(true).await.unwrap().len(), 1);
+            site.crash(3);
+            site.start(3).await;
+            sleep(seconds(10)).await;
+            assert_eq!(stopped(site), [3, 4, 5]);
+            writer.group.send_text(scene.stream, "reopened").await.unwrap();
+        });
+    }
 }

@@ -33,6 +33,7 @@ pub mod read_errors;
 pub mod recovery;
 pub mod refills;
 pub mod repeats;
+mod restarts;
 mod retractions;
 pub mod returning_standbys;
 pub mod rollbacks;

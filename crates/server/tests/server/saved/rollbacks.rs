@@ -229,3 +229,29 @@ fn a_witness_exposes_old_copies_that_the_operator_has_confirmed() {
         assert_held(&scene).await;
     });
 }
+
+/// K2414
+#[test]
+fn copies_that_nobody_has_synced_outlast_a_power_cut_once_they_are_served() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let site = &scene.first;
+        scene.trim_log().await;
+        site.stop_all().await;
+        for (replica, image) in site.back_up().into_iter().enumerate() {
+            site.node(replica).disk().wipe();
+            let disk = site.node(replica).disk().mount();
+            for (path, bytes) in &image.files {
+                disk.create_dir(path.parent().unwrap()).unwrap();
+                disk.create(path).and_then(|file| file.append(bytes)).unwrap();
+            }
+            site.start(replica).await;
+        }
+        within(seconds(30), "it asks", || site.server(0).awaits(Doubt::Copies)).await;
+        site.replicas().for_each(|replica| site.server(replica).settle(Doubt::Copies));
+        let position = scene.say("saved").await;
+        site.crash_all();
+        site.start_all().await;
+        assert!(positions(&history(&scene.owner, scene.stream).await).contains(&position));
+    });
+}

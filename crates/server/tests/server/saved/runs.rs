@@ -8,7 +8,7 @@ use guildhall_testhost::World;
 use crate::harness::*;
 use crate::stage::*;
 
-fn naming(name: &str, witness: &str) -> Config {
+pub fn naming(name: &str, witness: &str) -> Config {
     Config { witness: Some(config(witness, 1).hint()), ..config(name, 3) }
 }
 
@@ -24,7 +24,7 @@ async fn is_served(scene: &Scene) -> bool {
     scene.user().group.join(&scene.link, &<_>::default()).await.is_ok()
 }
 
-async fn assert_held(scene: &Scene) {
+pub async fn assert_held(scene: &Scene) {
     let joined = scene.user().group.join(&scene.link, &<_>::default()).await;
     assert_eq!(joined.err(), Some(Error::Stopped { server: scene.first.key() }));
 }
