@@ -56,6 +56,11 @@ impl<K: Ord + Clone, T> FairQueue<K, T> {
         self.classes.is_empty()
     }
 
+    /// How many jobs wait.
+    pub fn len(&self) -> usize {
+        self.classes.iter().map(|(.., class)| class.waiting).sum()
+    }
+
     /// How many jobs wait in the class of `flow`, and how many of them in that flow.
     pub fn waiting(&mut self, flow: &Flow<K>) -> (usize, usize) {
         self.classes.get(&flow.class.0).map_or((0, 0), |class| {

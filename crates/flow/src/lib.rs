@@ -14,7 +14,7 @@ mod turns;
 pub use backoff::{backoff, backoff_limit};
 pub use bulk_window::{BulkWindow, FRAGMENT_BYTES_MIN};
 pub use fair_queue::{FairQueue, Flow};
-pub use link_rate::{Began, LATE_AFTER, LinkRate, OVERDUE_AFTER};
+pub use link_rate::{Began, LATE_AFTER, LinkRate, Mark, OVERDUE_AFTER, STALLED_AFTER};
 pub use periods::{
     CALL_LIMIT, LEASE, LEASE_END, RETRY_MAX, SWEEP_PERIOD, UPKEEP_PERIOD, WAIT_LIMIT,
 };

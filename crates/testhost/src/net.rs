@@ -124,8 +124,14 @@ impl Process {
         }
         let (node, callee) = (self.node.clone(), call.address.clone());
         let path = move || node.world.queued_round_trip(&callee, node.address());
-        let watched = path.clone();
+        let (watched, world, callee) =
+            (path.clone(), self.node.world.clone(), call.address.clone());
         let probe = Some(guildhall_host::Probe::new(move |slack| {
+            if let Some(&end) = world.0.stalls.lock().get(&*callee) {
+                let due = tokio::time::sleep(slack);
+                let is_prompt = end <= due.deadline();
+                return Some(Box::pin(async move { (due.await, Some(is_prompt)).1 }));
+            }
             let path = watched()?;
             let least = path.smoothed - path.queued.unwrap_or_default();
             let due = tokio::time::sleep(least + slack);

@@ -29,6 +29,8 @@ pub(crate) struct WorldState {
     nodes: Mutex<BTreeMap<Arc<str>, Arc<NodeState>>>,
     delay: Mutex<(Duration, Duration)>,
     queues: Mutex<BTreeMap<String, Duration>>,
+    /// When the last stall of each node's link ends.
+    pub stalls: Mutex<BTreeMap<String, Instant>>,
 }
 
 /// What holds messages up. As with TCP, a held message arrives once its link is whole again,
@@ -60,6 +62,7 @@ impl World {
             nodes: Mutex::default(),
             delay: Mutex::default(),
             queues: Mutex::default(),
+            stalls: Mutex::default(),
         }))
     }
 
@@ -105,6 +108,14 @@ impl World {
     /// Holds up all traffic to and from a node.
     pub fn isolate(&self, address: &str) {
         self.0.links.send_modify(|links| _ = links.isolated.insert(address.into()));
+    }
+
+    /// Isolates a node for `span`. From the first stall on, its writes can be watched, and those in one are late.
+    pub async fn stall(&self, address: &str, span: Duration) {
+        self.0.stalls.lock().insert(address.into(), Instant::now() + span);
+        self.isolate(address);
+        tokio::time::sleep(span).await;
+        self.0.links.send_modify(|links| _ = links.isolated.remove(address));
     }
 
     /// Holds up each request to a node that fills more than one packet, as a wrong MTU does.

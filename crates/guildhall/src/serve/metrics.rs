@@ -21,6 +21,8 @@ const COUNTERS: &[(&str, &str)] = &[
     ("cached_slots_served", "Slots that this home gave from its own memory."),
     ("commits", "Commits applied to the groups governed here, also again at a start."),
     ("handshakes_shed", "Callers turned away because too many waited for a handshake."),
+    ("link_delayed_writes", "Returns, tails' frames and pages that waited for the link."),
+    ("link_sent_on", "Responses whose users were told to go direct, since the link is full."),
     ("lookups_refused", "Names not resolved because too many lookups were under way."),
     ("pages", "Pages of history read as an authority."),
     ("pool_connections_opened", "Connections added to links with other servers."),
@@ -59,6 +61,9 @@ const GAUGES: &[(&str, &str)] = &[
     ("group_memory_bytes", "What all groups count for in memory."),
     ("group_memory_limit_bytes", "What all groups may count for in memory."),
     ("groups", "Groups governed."),
+    ("link_debt_seconds", "How long until the next write that waits for the link may go."),
+    ("link_limit_bytes_per_second", "The rate of returns, tails and pages. 0 with no limit."),
+    ("link_waiting_writes", "Returns, tails' frames and pages that wait for the link now."),
     (
         "link_queue_seconds",
         "How long the logs' calls wait in the network. Over 0.1, the link is full.",
