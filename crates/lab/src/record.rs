@@ -118,6 +118,13 @@ pub struct Presence {
     pub until: Micros,
 }
 
+/// The time for which one client's tail was direct, though the client would rather use its home.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Detour {
+    pub from: Micros,
+    pub until: Micros,
+}
+
 /// One group's handoff.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Handoff {
@@ -320,6 +327,7 @@ pub struct Record {
     pub sockets_lacked: u64,
     pub visits: Vec<Visit>,
     pub presences: Vec<Presence>,
+    pub detours: Vec<Detour>,
     pub pagers: Vec<Pager>,
     pub deliveries: Vec<Delivery>,
     pub delays: Vec<Delay>,
@@ -358,7 +366,7 @@ impl Record {
         macro_rules! append {
             ($($list:ident),*) => { $(self.$list.append(&mut other.$list);)* };
         }
-        append!(visits, presences, pagers, deliveries, covered, delays, observations);
+        append!(visits, presences, detours, pagers, deliveries, covered, delays, observations);
         append!(handoffs, faults, usage, sockets, paths, requests, crashes, read_again, notes);
         append!(unanswered);
         self.answers.merge(other.answers);

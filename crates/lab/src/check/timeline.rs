@@ -6,7 +6,6 @@ use rustc_hash::FxHashMap;
 
 use crate::plan::{GroupNumber, Micros, Plan, SECOND, ServerNumber, UserNumber, micros};
 use crate::record::{Fault, Handoff, Record, Visit};
-use crate::scenario::FaultKind;
 
 /// Later than anything in a run, with room to add to it.
 pub const NEVER: Micros = Micros::MAX / 4;
@@ -99,7 +98,7 @@ impl<'a> Timeline<'a> {
             [home, first].contains(&Some(*server)) || handoffs.iter().any(|it| it.to == *server)
         });
         near.filter_map(move |fault| {
-            let down = self.plan.scenario.faults[fault.block].kind != FaultKind::SlowDisk;
+            let down = !self.plan.scenario.faults[fault.block].kind.only_slows();
             let is_outage = fault.whole_server && down && self.needs(user, group, fault);
             // A rescue ends it for the group, though not for the users of that server.
             let is_home = home == Some(fault.server);

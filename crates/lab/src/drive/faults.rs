@@ -17,9 +17,12 @@ use super::clock::duration;
 use crate::cluster::disk::{Image, clone_directory, remove_directory};
 use crate::cluster::{Cluster, replicas};
 use crate::network::{Cut, ReplicaId};
-use crate::plan::{GroupNumber, ServerNumber, micros};
+use crate::plan::{GroupNumber, Micros, ServerNumber, micros};
 use crate::record;
 use crate::scenario::{Fault, FaultKind, FaultTarget, ReplicaChoice};
+
+/// For how long a process that stutters stands still, and then runs.
+const STUTTERS_MS: [Micros; 7] = [30, 100, 10, 250, 60, 20, 150];
 
 /// Copies of replicas' data, for `old_disk`.
 type Images = HashMap<ReplicaId, PathBuf>;
@@ -164,8 +167,12 @@ impl Faults {
         } else {
             self.strike(spec, &own, images).await?;
         }
-        if let Some(for_s) = spec.for_s {
-            clock.sleep_until((began + micros(for_s)).min(world.drain_end())).await;
+        if let Some(end) = spec.for_s.map(|it| (began + micros(it)).min(world.drain_end())) {
+            let stutters = own.iter().filter(|_| spec.kind == FaultKind::Stutter);
+            tokio::join!(
+                clock.sleep_until(end),
+                join_all(stutters.map(|id| self.stutter(*id, end)))
+            );
             own.iter().try_for_each(|id| self.heal(spec, *id))?;
             let healed = *ended.insert(clock.now());
             if whole_server {
@@ -183,6 +190,20 @@ impl Faults {
         Ok(())
     }
 
+    /// Takes half of a process's time until `end`, as a host does that has too many guests.
+    async fn stutter(&self, id: ReplicaId, end: Micros) {
+        let clock = &self.world.clock;
+        for span_ms in STUTTERS_MS.into_iter().cycle().skip(id.replica + id.server) {
+            for signal in [Signal::STOP, Signal::CONT] {
+                if clock.now() >= end {
+                    return;
+                }
+                self.cluster.signal(id, signal);
+                clock.sleep_until(end.min(clock.now() + span_ms * 1000)).await;
+            }
+        }
+    }
+
     /// Each is stopped as soon as the last says that it serves.
     async fn restart_in_turn(&self, ids: &[ReplicaId]) -> anyhow::Result<()> {
         for &id in ids {
@@ -195,16 +216,15 @@ impl Faults {
 
     async fn strike(&self, spec: &Fault, ids: &[ReplicaId], images: &Images) -> anyhow::Result<()> {
         let cluster = &self.cluster;
-        if !matches!(
-            spec.kind,
-            FaultKind::Pause | FaultKind::Dark | FaultKind::Partition | FaultKind::SlowDisk
-        ) {
+        if !matches!(spec.kind, FaultKind::Pause | FaultKind::Dark | FaultKind::Partition)
+            && !spec.kind.only_slows()
+        {
             tokio::task::block_in_place(|| cluster.kill(ids));
         }
         for &id in ids {
             let (data, disk) = (cluster.data(id), cluster.disk(id));
             match spec.kind {
-                FaultKind::Kill | FaultKind::Restart => {}
+                FaultKind::Kill | FaultKind::Restart | FaultKind::Stutter => {}
                 FaultKind::Pause | FaultKind::Dark => cluster.signal(id, Signal::STOP),
                 FaultKind::Partition => {
                     cut(spec, id).into_iter().for_each(|cut| self.world.network.cut(cut))
@@ -244,7 +264,7 @@ impl Faults {
 
     fn heal(&self, spec: &Fault, id: ReplicaId) -> anyhow::Result<()> {
         match spec.kind {
-            FaultKind::Pause => self.cluster.signal(id, Signal::CONT),
+            FaultKind::Pause | FaultKind::Stutter => self.cluster.signal(id, Signal::CONT),
             FaultKind::Partition => {
                 cut(spec, id).into_iter().for_each(|cut| self.world.network.heal(cut))
             }

@@ -42,6 +42,8 @@ pub struct Watcher {
     mode: Mode,
     /// When it first caught up.
     online_since: Option<Micros>,
+    /// Since when its tail has been direct, and the earlier such times.
+    detours: (Option<Micros>, Vec<Detour>),
     /// The authority has signed that the reader is in the group no longer.
     is_denied: bool,
     streams: BTreeMap<StreamId, Followed>,
@@ -69,6 +71,7 @@ impl Watcher {
         Self {
             mode: member.world.plan.tail_mode(member.user),
             online_since: None,
+            detours: Default::default(),
             is_denied: false,
             member,
             session,
@@ -132,10 +135,15 @@ impl Watcher {
             Vec::from_iter(self.streams.iter().filter(|one| one.1.is_unread).map(|one| *one.0));
         let awaited = Vec::from_iter(self.streams.values().map(|one| (one.number, one.tail.end())));
         self.close_runs();
+        self.note_way(false);
         self.cursors.retain(|stream, _| !unread.contains(stream));
         let world = &self.member.world;
         let (mode, until) = (self.mode, world.clock.now());
-        let presence = self.online_since.map(|from| Presence { mode, from, until });
+        let rebased = |at| world.clock.rebased(at);
+        let presence = self.online_since.map(|from| Presence { mode, from: rebased(from), until });
+        let detours = self.detours.1.iter();
+        let detours = detours.map(|it| Detour { from: rebased(it.from), until: rebased(it.until) });
+        world.recorder.part().detours.extend(detours);
         world.recorder.part().presences.extend(presence);
         self.member.seen.is_metered.store(false, Ordering::Relaxed);
         let reopening = self.member.seen.reopening_since();
@@ -223,7 +231,15 @@ impl Watcher {
         }
     }
 
+    fn note_way(&mut self, is_direct: bool) {
+        let (until, (since, earlier)) = (self.member.world.clock.now(), &mut self.detours);
+        earlier.extend(since.take().map(|from| Detour { from, until }));
+        *since = is_direct.then_some(until);
+    }
+
     fn take_snapshot(&mut self, snapshot: &VerifiedSnapshot) {
+        let wants_home = !self.member.group.client().options().direct;
+        self.note_way(wants_home && self.session.is_connected() && !self.session.is_via_home());
         self.close_runs();
         self.member.left.extend(self.cursors.iter().filter(|it| snapshot.stream(*it.0).is_none()));
         let (reopening, opens) =

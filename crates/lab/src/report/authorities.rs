@@ -8,7 +8,6 @@ use super::samples::RATE_WINDOW;
 use crate::check::timeline::NEVER;
 use crate::plan::SECOND;
 use crate::record::*;
-use crate::scenario::FaultKind;
 
 fn named_sockets<'a>(run: &Measured<'a>) -> impl Iterator<Item = &'a SocketSample> {
     run.record.sockets.iter().filter(|SocketSample { server, at, .. }| {
@@ -31,7 +30,7 @@ pub(super) fn segments_per_s(run: &Measured) -> Option<f64> {
     let width = RATE_WINDOW.min(run.plan.duration() - SECOND);
     let is_whole = |server, from, to| {
         run.record.faults.iter().all(|fault| {
-            let is_up = run.plan.scenario.faults[fault.block].kind == FaultKind::SlowDisk;
+            let is_up = run.plan.scenario.faults[fault.block].kind.only_slows();
             let is_apart = to < fault.began || fault.recovered.unwrap_or(NEVER) < from;
             fault.server != server || is_up || is_apart
         })

@@ -10,6 +10,7 @@ pub(crate) mod samples;
 mod summary;
 mod switch;
 mod tails;
+mod ways;
 
 use std::collections::BTreeMap;
 
@@ -18,6 +19,7 @@ use network::NetworkFigures;
 pub use plot::plot;
 use samples::Samples;
 use serde::Serialize;
+use ways::Ways;
 
 use crate::check::{self, Gate, Gates};
 use crate::plan::Plan;
@@ -39,6 +41,7 @@ pub struct Report {
     pub gates: Gates,
     pub figures: Figures,
     pub joins: BTreeMap<String, JoinFigures>,
+    pub tails: Ways,
     /// By the group's name and number, for those with the longest.
     pub write_gaps_ms: BTreeMap<String, f64>,
     /// Writes that got no verdict, by cause.
@@ -89,6 +92,9 @@ impl Report {
             || check::check(plan, names, starting, record),
             || Measured::new(plan, starting, record).figures(),
         );
+        let tails = Ways::new(plan, record);
+        let parts = ["direct_tails_percent", "direct_tails_at_end_percent"].into_iter();
+        figures.extend(parts.zip(tails.direct_percent()).filter_map(|(key, it)| Some((key, it?))));
         figures.values_mut().for_each(|value| *value = finite(*value));
         let lag_ms = figures.get("generator_lag_p99_ms").filter(|ms| **ms > GENERATOR_LAG_MS_MAX);
         let void = lag_ms.map(|ms| format!("the generator was {ms:.0} ms behind schedule at p99"));
@@ -107,6 +113,7 @@ impl Report {
             seed,
             void,
             lacked_sockets,
+            tails,
             write_gaps_ms: overload::write_gaps_ms(plan, record),
             unanswered: overload::unanswered(record),
             gates,
@@ -128,6 +135,7 @@ impl Report {
             seed,
             void: Some(reason),
             lacked_sockets: false,
+            tails: Ways::default(),
             write_gaps_ms: BTreeMap::new(),
             unanswered: BTreeMap::new(),
             gates,

@@ -38,6 +38,7 @@ impl Display for Report {
             writeln!(out, "{key:<28}{:>12}{:>12}  not exercised", "-", budget.limit)?;
         }
         self.write_joins(out)?;
+        self.tails.fmt(out)?;
         if self.write_gaps_ms.len() > 1 {
             writeln!(out, "\n{:<28}{:>12}", "group", "write gap ms")?;
             for (group, gap) in &self.write_gaps_ms {

@@ -79,6 +79,7 @@ pub enum FaultKind {
     Kill,
     PowerLoss,
     Pause,
+    Stutter,
     Partition,
     SlowDisk,
     EmptyDisk,
@@ -88,12 +89,18 @@ pub enum FaultKind {
 }
 
 impl FaultKind {
+    /// Whether the struck processes go on serving, however slowly.
+    pub fn only_slows(self) -> bool {
+        matches!(self, Self::SlowDisk | Self::Stutter)
+    }
+
     /// The name used in scenario files.
     pub fn name(self) -> &'static str {
         match self {
             Self::Kill => "kill",
             Self::PowerLoss => "power_loss",
             Self::Pause => "pause",
+            Self::Stutter => "stutter",
             Self::Partition => "partition",
             Self::SlowDisk => "slow_disk",
             Self::EmptyDisk => "empty_disk",

@@ -101,7 +101,7 @@ pub enum Tier {
 }
 
 /// The figures that `[budget]` may limit.
-pub const BUDGET_KEYS: [&str; 18] = [
+pub const BUDGET_KEYS: [&str; 20] = [
     "join_p99_switch_ms",
     "join_p99_calm_ms",
     "join_p99_disturbed_ms",
@@ -118,6 +118,8 @@ pub const BUDGET_KEYS: [&str; 18] = [
     "recover_s",
     "authority_segments_per_s",
     "authority_connections",
+    "direct_tails_percent",
+    "direct_tails_at_end_percent",
     "amplification",
     "rescue_lost_ms",
 ];

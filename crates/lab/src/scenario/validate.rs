@@ -435,6 +435,8 @@ fn fault(place: &Place, block: &Fault) -> Checked {
     }
     let is_timeless = block.kind != FaultKind::Restart || block.for_s.is_none();
     place.require(is_timeless, "for_s", "a `restart` takes as long as it needs")?;
+    let has_end = block.kind != FaultKind::Stutter || block.for_s.is_some();
+    place.require(has_end, "for_s", "`stutter` needs it")?;
     for (key, given, kind, needed) in [
         ("cut_from", block.cut_from.is_some(), FaultKind::Partition, false),
         ("one_way", block.one_way, FaultKind::Partition, false),

@@ -143,3 +143,18 @@ fn a_readers_bytes_are_for_each_second_online_while_most_join() {
     let figures = history.report().figures;
     assert_eq!((figures["reader_bytes_per_s"], figures["open_tails"]), (100.0, 3.0));
 }
+
+#[test]
+fn direct_tails_are_counted_from_the_set_up_on() {
+    let mut history = History::sound();
+    let presence = Presence { mode: Messages, from: at(-12.0), until: at(1000.0) };
+    history.record.presences.extend([presence; 4]);
+    let detours = [(-11.0, -2.0), (-7.0, 1000.0)];
+    let detour = |(from_s, until_s)| Detour { from: at(from_s), until: at(until_s) };
+    history.record.detours.extend(detours.map(detour));
+    let report = history.report();
+    let direct = Vec::from_iter(report.tails.0.iter().take(3).map(|it| (it.at_s, it.direct)));
+    assert_eq!(direct, [(-10, 1), (-5, 2), (0, 1)]);
+    let parts = ["direct_tails_percent", "direct_tails_at_end_percent"];
+    assert_eq!(parts.map(|key| report.figures[key]), [50.0, 25.0]);
+}
