@@ -15,16 +15,11 @@ const WRITE_MARGIN: usize = 4;
 /// needs a further connection there.
 const JOIN_MARGIN: usize = 16;
 
+/// While the authority is overloaded, a home may have credit for no more than a few.
+const OVERLOADED_MARGIN: usize = 2;
+
 /// About how long requests pile up when a group changes servers.
 const PAUSE: Duration = Duration::from_millis(250);
-
-fn margin(class: Class) -> usize {
-    match class {
-        Class::Write(_) | Class::Check(_) => WRITE_MARGIN,
-        Class::Join(_) | Class::Resume(_) | Class::History(_) => JOIN_MARGIN,
-        Class::Control => usize::MAX,
-    }
-}
 
 #[derive(Debug)]
 pub(super) struct Request {
@@ -190,7 +185,8 @@ impl HomeEnd {
                 opening,
             });
             self.peers[peer].requests.insert(id);
-            let is_busy = self.peers[peer].requests.len() > margin(request.class);
+            let class = request.class;
+            let is_busy = self.peers[peer].requests.len() > self.margin(class);
             self.expect_answer(peer, now);
             self.wants_spares |= is_busy && self.can_spread(target);
         }
@@ -226,12 +222,21 @@ impl HomeEnd {
         self.trunk.is_some() && target >= self.siblings
     }
 
+    fn margin(&self, class: Class) -> usize {
+        match class {
+            Class::Control => usize::MAX,
+            Class::Join(_) | Class::Resume(_) if self.overloaded_at.is_some() => OVERLOADED_MARGIN,
+            Class::Join(_) | Class::Resume(_) | Class::History(_) => JOIN_MARGIN,
+            Class::Write(_) | Class::Check(_) => WRITE_MARGIN,
+        }
+    }
+
     fn choose(&self, Request { class, refused_by, .. }: &Request, target: usize) -> Option<usize> {
         let is_open = |peer: &usize| !refused_by.contains(peer) && !self.peers[*peer].is_lost();
         if !self.can_spread(target) {
             return Some(target).filter(is_open);
         }
-        let margin = margin(*class);
+        let margin = self.margin(*class);
         let cost = |index: &usize| {
             let (peer, is_spare) = (&self.peers[*index], *index != target);
             let load = peer.requests.len().saturating_add(if is_spare { margin } else { 0 });
