@@ -178,7 +178,7 @@ test("a client goes back to its home after a rest, and closes the direct connect
   const { write, settled, addresses, connected } = await scene(context, answer, { home });
   await settled(write(1));
   isDown = false;
-  await settled(sleep(10_000).then(() => write(2)));
+  await settled(sleep(1000).then(() => write(2)));
   assert.ok(connected.has("a1"));
   await settled(sleep(40_000).then(() => write(3)));
   assert.deepEqual([addresses().at(-1), [...connected]], ["h1", ["h1"]]);

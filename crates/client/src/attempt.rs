@@ -39,6 +39,8 @@ pub(crate) struct Signs {
     /// Whether just one copy was sent, which has been answered.
     pub is_sole: bool,
     pub has_spoken: bool,
+    /// The home last sent the request on for a full link, and not for being cut off.
+    pub is_congested: bool,
     /// Of long replies.
     pub bytes_heard: u64,
     /// What is amiss with the call under way, if anything.
@@ -230,9 +232,15 @@ impl Observer for Attempt<'_> {
                 fault = status.is_down().then_some(Fault::UpstreamDown);
                 match status {
                     Status::Check(wanted) => group.challenged(wanted, replica),
-                    Status::CutOff | Status::Congested => self.cut_off.notify_waiters(),
+                    Status::CutOff | Status::Congested => {
+                        self.signs.lock().is_congested = status == Status::Congested;
+                        self.cut_off.notify_waiters();
+                    }
                     Status::Overloaded(word) if self.is_excused_by(word) => {
                         self.tell(News::Overloaded);
+                    }
+                    Status::UpstreamDown if self.signs.lock().doubt != fault => {
+                        self.tell(News::Down)
                     }
                     _ => {}
                 }

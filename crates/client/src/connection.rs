@@ -68,6 +68,7 @@ impl Connection {
             let has_moved = self.doubt.take_if(|(before, _)| *before != bytes).is_some();
             if has_moved {
                 self.link.prefer(self.reply.replica);
+                self.ticket.tell(self.way, News::Heard(0));
             }
             match received {
                 Some(received) => return Ok(received),
@@ -92,7 +93,8 @@ impl Connection {
         match (self.way, status) {
             (Way::Home, Status::CutOff | Status::Congested) => {
                 self.sent_on = Some(status);
-                self.ticket.tell(self.way, News::SentOn);
+                let news = if status == Status::CutOff { News::SentOn } else { News::Congested };
+                self.ticket.tell(self.way, news);
                 if let Some(Decision::Reopen { .. }) = self.ticket.next().now_or_never() {
                     return Err(Fault::CutOff);
                 }
@@ -109,6 +111,13 @@ impl Connection {
         if self.sent_on.take().is_some() {
             self.ticket.tell(self.way, News::Heard(0));
         }
+    }
+
+    /// Ends a tail that is too late with what a spot check has shown, which is no lie.
+    pub fn end_late(self, group: &Group) {
+        group.note_incident(self.link.server(), &Fault::Silent);
+        self.link.avoid(self.reply.replica);
+        self.ticket.tell(self.way, News::Failed(Failure::Behind));
     }
 
     /// Tells the router why the tail is over.

@@ -162,9 +162,7 @@ impl Dispatcher {
     }
 
     fn close_unused(&self, state: &State, link: &Arc<Link>) {
-        if self.home.iter().chain(state.direct.values()).all(|it| it.server() != link.server()) {
-            link.close(None);
-        }
+        link.close_beside(self.home.iter().chain(state.direct.values()).map(|it| &**it));
     }
 
     /// Notes that the home has said all that it knows of the chain of `group`.

@@ -367,7 +367,7 @@ pub enum Fault {
     /// None of its replicas answered.
     #[error(transparent)]
     Call(#[from] CallError),
-    /// It had not answered when time ran out, or its tail fell silent.
+    /// It had not answered when time ran out, or its tail fell silent or too far behind.
     #[error("no answer in time")]
     Silent,
     /// The home said that it cannot reach the authority.
@@ -385,7 +385,7 @@ pub enum Fault {
     /// Its chain is true, but ends before the tenure that is needed.
     #[error("its chain is out of date")]
     Behind,
-    /// Its tail did not bring what a spot check showed.
+    /// Its tail stood still, short of what a spot check showed, and it did not say that it was late.
     #[error("it held back commits or news of a circle")]
     Withheld,
     /// The group's roster names another home for the user.

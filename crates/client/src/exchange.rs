@@ -155,7 +155,7 @@ impl<'a> Exchange<'a> {
             *self.group.finder().reports.of(attempt.way) = Some(incident);
         }
         attempt.note(&link, fault);
-        failure
+        if failure == Failure::CutOff && signs.is_congested { Failure::Congested } else { failure }
     }
 
     /// The most telling account of what this request and the group's errands have met. The `last`

@@ -52,6 +52,8 @@ pub(crate) enum News {
 pub(crate) enum End {
     /// By the router's choice, or the server's: a handoff, a new stream, or a reader too slow.
     Renew,
+    /// It is too far behind a spot check, though its server has said nothing false.
+    Late,
     Fault(Fault),
     Final(Error),
 }
@@ -91,6 +93,15 @@ impl Tail {
         };
         let still_in = shown.heads.iter().filter(|head| self.streams.contains_key(&head.stream));
         still_in.count() >= self.streams.len() && shown.heads.iter().all(is_met)
+    }
+
+    /// How many of the commits that a spot check has `shown` it has yet to bring, of the streams that it follows.
+    pub fn shortfall(&self, shown: &Statement) -> u64 {
+        let lacked = |head: &Head| {
+            let size = self.streams.get(&head.stream)?.tip().size();
+            Some(head.position.saturating_add(1).saturating_sub(size))
+        };
+        shown.heads.iter().filter_map(lacked).fold(0, u64::saturating_add)
     }
 
     /// Ends a stream at the commit that removed the reader.

@@ -72,6 +72,8 @@ impl Home {
         let (mut former, began) = (None, Instant::now());
         let joiner =
             if let Relayed::Ask { ask, .. } = &request.0 { joiner(&ask.value) } else { None };
+        let is_return = matches!(&request.0, Relayed::Ask { ask, .. }
+            if matches!(&ask.value.operation, Operation::Open(open) if open.joins.is_empty()));
         let group = lookup.value.group;
         let answer = self.clone().carry_on(lookup, request, (deadline, &ahead), &mut former).await;
         if let Some(word) = answer.is_err().then(|| self.overload(group)).flatten() {
@@ -82,7 +84,7 @@ impl Home {
             debug!(target: JOINS_LOG, %user, has_moved, ms = began.elapsed().as_millis(), "carried");
         }
         match answer {
-            Err(Reply(frame)) if has_moved => Err(Reply(unless_busy(frame)?)),
+            Err(Reply(frame)) if has_moved && !is_return => Err(Reply(unless_busy(frame)?)),
             answer => answer,
         }
     }

@@ -270,11 +270,13 @@ impl Upstream {
                 Some(answer) => answer,
                 None => {
                     let turn = Box::pin(self.turn(class, up.group())).await;
-                    place = turn.map_err(|it| if sends > 0 { Problem::Unavailable } else { it })?;
+                    let may_be_done = sends > 0 && class.may_commit();
+                    place =
+                        turn.map_err(|it| if may_be_done { Problem::Unavailable } else { it })?;
                     continue;
                 }
             };
-            let may_be_done = sends > 1 && !matches!(class, Class::History(_));
+            let may_be_done = sends > 1 && class.may_commit();
             return if may_be_done { unless_busy(answer) } else { Ok(answer) };
         }
     }

@@ -202,6 +202,13 @@ impl Link {
         self.keep(kept.map_or(0, |replica| 1 << replica));
     }
 
+    /// Closes the connections to each address that none of `others` has, each once its calls have ended.
+    pub fn close_beside<'a>(&self, others: impl Iterator<Item = &'a Self>) {
+        let shared = Vec::from_iter(others.flat_map(|it| &it.addresses));
+        let addresses = self.addresses.iter();
+        self.keep(addresses.rfold(0, |bits, it| bits << 1 | u32::from(shared.contains(&it))));
+    }
+
     /// Closes the connections to `replica`, each once its calls have ended.
     pub fn close_only(&self, replica: usize) {
         self.keep(!(1 << replica));

@@ -63,7 +63,10 @@ impl RateLimit {
             let status_at = Instant::now() + patience;
             Box::pin(sleep_until(held.0.due.min(status_at))).await;
             if status_at < held.0.due {
-                return Some((Frame::Status(Status::Idle).to_bytes(), (limit, frames, Some(held))));
+                return Some((
+                    Frame::Status(Status::Waiting).to_bytes(),
+                    (limit, frames, Some(held)),
+                ));
             }
             held.0.cost = Duration::ZERO;
             Some((held.1, (limit, frames, None)))

@@ -116,6 +116,11 @@ pub enum Class {
 }
 
 impl Class {
+    /// Whether carrying it out changes anything, so that its user must know if it may have been.
+    pub fn may_commit(self) -> bool {
+        matches!(self, Self::Write(_) | Self::Join(_) | Self::Control)
+    }
+
     /// Whose turn it takes. The trunk's own calls are nobody's.
     pub fn user(self) -> PublicKey {
         match self {

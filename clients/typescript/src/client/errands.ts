@@ -90,7 +90,8 @@ export class Errands {
     const isInterim = (frame: Frame, address: string) => {
       const isChain = this.heed(frame, address);
       spoken.abort();
-      if (frame.kind === "Status" && frame.value.kind === "CutOff") throw new Error("it is cut off");
+      if (frame.kind === "Status" && ["CutOff", "Congested"].includes(frame.value.kind))
+        throw new Error("it is cut off, or its link is full");
       return isChain;
     };
     const { outcome, errors } = await runErrand(

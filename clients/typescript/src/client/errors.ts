@@ -231,7 +231,16 @@ export class OtherBranch extends Error {
   }
 }
 
-/** A tail did not bring what a spot check showed. */
+/** A tail is too far behind what a spot check showed, though its server has said nothing false. */
+export class Late extends Error {
+  override readonly name = "Late";
+
+  constructor() {
+    super("the server was too slow with the group's commits");
+  }
+}
+
+/** A tail stood still, short of what a spot check showed, and its server did not say that it was late. */
 export class Withheld extends Error {
   override readonly name = "Withheld";
 
@@ -258,7 +267,7 @@ export function failureOf(errors: readonly Error[]): Failure {
   if (causes(errors).some(isFalse)) return "Lied";
   if (cause instanceof Declined && cause.problem.kind === "Busy") return { Busy: cause.problem.retry_after_ms };
   if (causes(errors).some((it) => it instanceof Crowded)) return "Crowded";
-  if (cause instanceof Behind || isDeclined(cause, "UnknownGroup")) return "Behind";
+  if (cause instanceof Behind || cause instanceof Late || isDeclined(cause, "UnknownGroup")) return "Behind";
   if (causes(errors).some((it) => it instanceof Outdated)) return "Declined";
   if (cause instanceof Incompatible || (cause instanceof Declined && !isDeclined(cause, "Unavailable")))
     return "Declined";

@@ -17,7 +17,9 @@ export class Exchange<T> {
   isAnswered = false;
   private readonly calls: Partial<Record<Way, AbortController>> = {};
   /** How one of the home's replicas has sent the tail on, unless it has moved since. */
-  private sentOn: { readonly status: string; readonly address: string } | null = null;
+  private sentOn: { readonly status: "CutOff" | "Congested"; readonly address: string } | null = null;
+  /** The tail has fallen silent, and not moved since. */
+  private isSilent = false;
   private readonly abort = () => this.reject(this.terms.signal.reason);
 
   constructor(
@@ -48,7 +50,7 @@ export class Exchange<T> {
   reopen(): void {
     // A full link or a starved process is one replica's, so a reader comes back to another.
     if (this.sentOn?.status === "Congested") this.router.user.home?.avoid(this.sentOn.address);
-    if (this.sentOn) this.fail("Home", this.errors.Home, "CutOff");
+    if (this.sentOn) this.fail("Home", this.errors.Home, this.sentOn.status);
     this.calls[this.way]?.abort(this.way === "Home" ? new Error("the home has failed a request") : new Superseded());
   }
 
@@ -143,6 +145,7 @@ export class Exchange<T> {
         // Silence may be the user's own link, which a new snapshot would only load. A small request finds out.
         const test = (signal: AbortSignal) => {
           fellSilent();
+          this.isSilent = true;
           link.avoid(address);
           return router.exchange("live", { signal, kind: "Upkeep", purpose: "Upkeep" }, router.askTime).then(
             ({ hangUp }) => hangUp(),
@@ -154,6 +157,8 @@ export class Exchange<T> {
           if (error instanceof Superseded) return { kind: "Renew" };
           throw error;
         });
+        if (frame && this.isSilent) this.tell(way, { Heard: 0 });
+        this.isSilent = false;
         if (frame?.kind === "Status") this.heed(way, frame, address);
         if (frame?.kind === "Tail") this.stay();
         return frame;
@@ -177,17 +182,19 @@ export class Exchange<T> {
       if (isDown) this.errors.Home = [new CallFailed(address, "it cannot reach the group's authority")];
       // For a client that can call no address of the authority, the home is still the best place to wait.
       const isConfined = router.directory.usable && !router.authority;
-      if (["CutOff", "Congested"].includes(frame.value.kind) && !isConfined) this.goOn(frame.value.kind, address);
-      if (frame.value.kind === "Idle" && this.sentOn?.status === "CutOff") this.stay();
+      const { kind } = frame.value;
+      if ((kind === "CutOff" || kind === "Congested") && !isConfined) this.goOn(kind, address);
+      if (kind === "UpstreamDown" && !this.isAnswered) this.tell(way, "Down");
+      if (kind === "Idle" && this.sentOn?.status === "CutOff") this.stay();
     }
     return router.errands.heed(frame, address);
   }
 
-  private goOn(status: string, address: string): void {
+  private goOn(status: "CutOff" | "Congested", address: string): void {
     if (this.isAnswered) {
       this.sentOn = { status, address };
-      this.tell("Home", "SentOn");
-    } else this.fail("Home", this.errors.Home, "CutOff");
+      this.tell("Home", status === "CutOff" ? "SentOn" : status);
+    } else this.fail("Home", this.errors.Home, status);
   }
 
   /** The tail is moving, so a reader who was sent on need not go. */

@@ -357,7 +357,7 @@ export class Follower {
   }
 
   private *tellReachable(): Generator<Event> {
-    const isReachable = !this.isUpstreamDown && !this.isSilent && this.spotChecks.isAnswered;
+    const isReachable = !this.isUpstreamDown && !this.isSilent && this.spotChecks.isConfirmed;
     if (this.isReachable === isReachable) return;
     this.isReachable = isReachable;
     yield { kind: "Reachable", isReachable };
@@ -527,7 +527,7 @@ export class Follower {
     let coming: Promise<Frame | null> | undefined;
     for (;;) {
       this.spotChecks.setLooksLive(this.isReachable && this.parts.requester.isRelayed);
-      const checkMs = this.spotChecks.poll(this.followed, signal);
+      const checkMs = this.spotChecks.poll(this.followed, signal, opened.isViaHome);
       yield* this.tellReachable();
       while (this.offers.takeNews()) yield { kind: "Offers" };
       if (checkMs === null) return { kind: "Renew" };
@@ -568,6 +568,7 @@ export class Follower {
       if (frame.kind === "Chain") directory.learn(frame.value);
       // No tail crosses a loss.
       if (this.breaks !== directory.breaks) return;
+      if (frame.kind === "Status") this.spotChecks.takeStatus(frame.value.kind);
       if (frame.kind === "Status")
         yield* this.setUpstreamDown(!["Waiting", "Idle", "Overloaded", "Congested"].includes(frame.value.kind));
       if (frame.kind === "Offers") this.offers.announce();

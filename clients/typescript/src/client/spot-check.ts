@@ -10,26 +10,27 @@ import { checkOf, verifyCheck } from "../verify/statement.js";
 import type { Head } from "../wire/entries.js";
 import type { Statement } from "../wire/frames.js";
 import type { Hash } from "../wire/state.js";
-import { Forked, Unreachable, Withheld } from "./errors.js";
+import { Forked, Unreachable } from "./errors.js";
+import { GRACE_MS, Owed } from "./owed.js";
 import type { ReadingParts } from "./parts.js";
 
-/** How long a tail has to bring what a check showed. Only waiting for it counts, so a slow reader blames nobody. */
-const GRACE_MS = 10_000;
 /** How long a tail has to bring a commit that its reader has a receipt for, before a check asks why it has not. */
 const RECEIPT_GRACE_MS = 2000;
 
 /** What the authority said, with what it had signed for the reader before it was asked. Or why it said nothing. */
-type Outcome = { readonly shown: Statement; readonly before: readonly Head[] } | { readonly error: unknown };
+type Outcome =
+  | { readonly shown: Statement; readonly before: readonly Head[]; readonly isViaHome: boolean }
+  | { readonly error: unknown };
 
 /**
  * The spot checks of one session. They keep to their times, however long a server holds one up.
  *
  * A check passes only once the tail has brought what it showed. One that fails for good ends the tail, so that a
- * snapshot takes its place. One that gets no answer leaves the tail open, but unconfirmed.
+ * snapshot takes its place. One that gets no answer, or that the tail is late for, leaves it open, but unconfirmed.
  */
 export class SpotChecks {
-  /** Whether the authority has answered since a check last went unanswered. Nothing else shows that the tail is live. */
-  isAnswered = true;
+  /** Whether the authority has answered since a check last went unanswered. */
+  private isAnswered = true;
   private dueAt: number;
   /** When one is due if the tail looks live then. */
   private earlyAt: number;
@@ -38,7 +39,7 @@ export class SpotChecks {
   private underWay: { readonly began: number; readonly own: AbortController }[] = [];
   /** What they came to, until the tail has taken note. */
   private outcomes: Outcome[] = [];
-  private owed: { readonly shown: Statement; graceMs: number } | null = null;
+  private owed: Owed | null = null;
   /** The receipt whose commit is being waited for, and the one whose turn is next. */
   private receipt: { readonly head: Head; graceMs: number } | null = null;
   private newestReceipt: Head | null = null;
@@ -61,6 +62,16 @@ export class SpotChecks {
   setLooksLive(looksLive: boolean): void {
     if (looksLive && !this.looksLive && this.earlyAt <= performance.now()) this.earlyAt = this.nextEarly();
     this.looksLive = looksLive;
+  }
+
+  /** Whether the last check was answered, and the tail is not late for it. Nothing else shows that it is live. */
+  get isConfirmed(): boolean {
+    return this.isAnswered && !this.owed?.isLate;
+  }
+
+  /** Takes what the tail's server says. */
+  takeStatus(kind: string): void {
+    if (this.owed) this.owed.isAdmitted ||= kind === "Waiting" || kind === "Congested";
   }
 
   hasten(): void {
@@ -95,14 +106,15 @@ export class SpotChecks {
   }
 
   waited(ms: number): void {
-    for (const awaited of [this.owed, this.receipt]) if (awaited) awaited.graceMs -= ms;
+    if (this.owed) this.owed.waitedMs += ms;
+    if (this.receipt) this.receipt.graceMs -= ms;
   }
 
   /**
    * Starts a check if one is due, and gives the time until it must be called again, unless woken. Null means that the
-   * tail must be opened anew. Throws `Withheld` if the tail is too late with what a check showed.
+   * tail must be opened anew. Throws `Withheld` or `Late` if the tail is too late with what a check showed.
    */
-  poll(followed: ReadonlyMap<Hash, StreamState>, signal: AbortSignal): number | null {
+  poll(followed: ReadonlyMap<Hash, StreamState>, signal: AbortSignal, isViaHome = false): number | null {
     for (const outcome of this.outcomes.splice(0)) {
       if ("error" in outcome) {
         if (outcome.error instanceof Forked) throw outcome.error;
@@ -114,10 +126,10 @@ export class SpotChecks {
       if (goesBack(outcome.shown, outcome.before)) return null;
       this.isAnswered = true;
       // What an earlier check showed stays due when it was.
-      this.owed ??= { shown: outcome.shown, graceMs: GRACE_MS };
+      this.owed ??= new Owed(outcome.shown, isViaHome && !outcome.isViaHome);
     }
     if (this.owed && this.isMet(this.owed.shown, followed)) this.owed = null;
-    if (this.owed && this.owed.graceMs <= 0) throw new Withheld();
+    this.owed?.judge(followed);
     const now = performance.now();
     if (this.isReceiptLate(followed) && !this.owed && this.underWay.length === 0) this.dueAt = now;
     if (now >= this.due) {
@@ -125,7 +137,7 @@ export class SpotChecks {
       if (now - (this.underWay[0]?.began ?? now) > GRACE_MS) this.isAnswered = false;
       void this.check(signal, [...followed.keys()].filter(isChannel));
     }
-    return Math.min(this.due - performance.now(), this.owed?.graceMs ?? Infinity, this.receipt?.graceMs ?? Infinity);
+    return Math.min(this.due - performance.now(), this.owed?.leftMs ?? Infinity, this.receipt?.graceMs ?? Infinity);
   }
 
   private get due(): number {
@@ -171,12 +183,12 @@ export class SpotChecks {
       purpose,
     });
     const outcome = await answer.then(
-      ({ value, hangUp }): Outcome => {
+      ({ value, hangUp, isViaHome }): Outcome => {
         hangUp();
         if (this.lapse) this.lapse.isChecked ||= this.lapse.at <= check.began;
         const shown = value.answer.statement.value;
         const heads = value.answer.heads.filter(({ stream }) => !requester.ledger.disputed.has(stream));
-        return { shown: { ...shown, heads }, before };
+        return { shown: { ...shown, heads }, before, isViaHome };
       },
       (error: unknown) => ({ error }),
     );

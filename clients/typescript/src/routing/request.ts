@@ -27,6 +27,9 @@ export class Request {
   leaveAt = Infinity;
   /** The home has sent the tail on, which goes then unless it has moved again. */
   sentOnAt = Infinity;
+  sentOnFor: "Gone" | "Full" = "Gone";
+  /** Why the home is left, if that comes to it. */
+  leaveFor: "Held" | "Outrun" = "Held";
   /** The home has said that it cannot answer, so the authority is not what it waits for. */
   isHomeUnwell = false;
   /** The server is silent, and from then on that is acted on. */
@@ -91,7 +94,7 @@ export class Request {
     const sooner = this.kind === "Gap" ? 0 : this.grace;
     if (this.limit < Infinity) this.heldAt = step.after([part(60), part(70)]) - sooner;
     else this.heldAt = way === "Home" ? step.after(FAILOVER) : Infinity;
-    [this.leaveAt, this.isHomeUnwell, this.isInLine] = [Infinity, false, false];
+    [this.leaveAt, this.isHomeUnwell, this.isInLine, this.leaveFor] = [Infinity, false, false, "Held"];
   }
 
   /** The authority may have come back this moment, so an honest home gets the time to find that out too. */

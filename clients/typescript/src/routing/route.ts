@@ -1,5 +1,6 @@
 // One group's requests and tails, and the errands that find a way for them.
 
+import { type Cause, Detour } from "./detour.js";
 import type { Request } from "./request.js";
 import {
   EXCUSE,
@@ -11,41 +12,18 @@ import {
   type Outcome,
   PAUSE_MAX,
   PROBE_GAP,
-  REST,
-  SPREAD,
   type Span,
   type Step,
-  share,
   type Way,
 } from "./step.js";
 import { Turn } from "./turn.js";
 
-/** How long a home is left alone after a fault that waiting is unlikely to mend. */
-const LONG_REST: Span = [600_000, 660_000];
 /** Tails that end within `brief` make a streak. After `free` of them it is slowed, and after `most` the home is left. */
 export const STREAK = { brief: 1000, free: 3, most: 10_000 };
 
 /** After so many rounds of all sources that found no other authority. */
 function roundGap(rounds: number): Span {
   return [500 << Math.min(rounds, 5), 1000 << Math.min(rounds, 5)];
-}
-
-/** A time away from the home. */
-export interface Detour {
-  /** The home is not gone back to sooner, unless the authority cannot be reached without it. */
-  readonly until: number;
-  /** A `Delay` is made up for by answering first. In the crowd that a step has begun, each user waits their turn. */
-  readonly cause: "Delay" | "Fault" | "Lie" | Step;
-}
-
-export function detour(step: Step, rest: Span, cause: Detour["cause"]): Detour {
-  return { until: step.after(rest), cause };
-}
-
-export function afterAnswer(it: Detour | null, way: Way): Detour | null {
-  if (way === "Home") return it?.cause === "Delay" ? null : it;
-  // The connection is there, so the others need not wait their turn.
-  return typeof it?.cause === "object" ? { ...it, cause: "Fault" } : it;
 }
 
 export class Route {
@@ -142,17 +120,21 @@ export class Route {
       if (this.probes.failed > 0)
         this.probes.heldDue = Math.min(this.probes.heldDue, step.after(roundGap(this.probes.failed)));
     }
-    let rest = failure === "Behind" || failure === "CutOff" || failure === "Declined" ? REST : null;
-    if (failure === "Lied") rest = LONG_REST;
+    let cause: Cause | null = failure === "Behind" || failure === "Declined" ? "Fault" : null;
+    if (failure === "CutOff") cause = "Gone";
+    if (failure === "Congested") cause = "Full";
+    if (failure === "Lied") cause = "Lie";
     if (state === "Open") {
       this.requests.delete(id);
       const { count, began } = this.streak;
       const goesOn = count > 0 && step.now < at + STREAK.brief;
       this.streak = goesOn ? { count: count + 1, began } : { count: 1, began: step.now };
-      if (goesOn && count >= STREAK.free && step.now > began + STREAK.most) rest ??= REST;
+      if (goesOn && count >= STREAK.free && step.now > began + STREAK.most) cause ??= "Fault";
     }
-    const cause = failure === "Lied" ? "Lie" : "Fault";
-    if (way === "Home" && rest) this.leave(detour(step, rest, failure === "CutOff" ? step : cause));
+    if (way !== "Home" || !cause) return;
+    this.detour = new Detour(step, cause);
+    // A home that is cut off or full tells all its users at once, so they keep their turns.
+    if (cause !== "Gone" && cause !== "Full") this.turn.clear();
   }
 
   private leave(detour: Detour): void {
@@ -220,16 +202,19 @@ export class Route {
 
   /** Sends each request that is due the way that it should go now. `away` is the whole client's. */
   send(step: Step, hasHome: boolean, away: Detour | null): void {
-    const sentOn = this.all.reduce((first, { sentOnAt }) => Math.min(first, sentOnAt), Infinity);
-    if (step.hasCome(sentOn) && !this.detour) this.leave(detour(step, REST, step));
-    const first = this.all.reduce((first, { leaveAt }) => Math.min(first, leaveAt), Infinity);
-    if (step.hasCome(first) && !this.detour) this.leave(detour(step, REST, "Delay"));
+    const [sentOn] = this.all.filter((it) => it.sentOnAt < Infinity).sort((a, b) => a.sentOnAt - b.sentOnAt);
+    if (sentOn && step.hasCome(sentOn.sentOnAt) && !this.detour) this.leave(new Detour(step, sentOn.sentOnFor));
+    const [late] = this.all.filter((it) => it.leaveAt < Infinity).sort((a, b) => a.leaveAt - b.leaveAt);
+    if (late && step.hasCome(late.leaveAt) && !this.detour) this.leave(new Detour(step, late.leaveFor));
     const left = this.detour ?? away;
     const usual = hasHome && !left ? "Home" : "Direct";
     this.isStuck = false;
     for (const [id, request] of this.requests) {
+      // Another request's lateness is no fault of a tail, whose own would show in a spot check.
+      const isKept = this.detour ? !away && this.detour.cause === "Held" : away?.isUntried;
+      const stays = request.way === usual || (request.way === "Home" && isKept);
       if (step.hasCome(request.deadline)) this.end(step, id, "Fail");
-      else if (request.state === "Open" && request.way !== usual) this.end(step, id, "Reopen");
+      else if (request.state === "Open" && !stays) this.end(step, id, "Reopen");
       if (request.state === "Open" || !this.requests.has(id)) continue;
       if (request.kind === "Direct" && this.isLocated && request.isFailing(step)) request.kind = "Plain";
       const way = request.kind === "Direct" || request.barred.has("Home") ? "Direct" : usual;
@@ -242,9 +227,7 @@ export class Route {
         const isCrowded = way === "Direct" && step.now < this.crowded.due;
         const due = isCrowded ? Math.max(request.at, this.crowded.due) : request.at;
         if (isCrowded && this.hasSearched) request.excuse(due + EXCUSE);
-        const spread = request.kind === "Reopen" ? SPREAD.tail : SPREAD.request;
-        const shared = typeof left?.cause === "object" ? left.cause.now + share(spread, left.cause.random) : 0;
-        const turn = Math.max(shared, ownTurn);
+        const turn = Math.max(left?.turnOf(request.kind) ?? 0, ownTurn);
         const isBlocked = way === "Direct" && (!this.isLocated || request.barred.has(way));
         const isItsTurn = step.hasCome(turn);
         request.hope = Math.max(request.hope, turn);

@@ -2,8 +2,9 @@
 //
 // `docs/spec/protocol.md` has the rule, and `vectors/routes.json` holds both libraries to it.
 
+import { type Cause, Detour, Trouble } from "./detour.js";
 import { Request } from "./request.js";
-import { afterAnswer, type Detour, detour, Route, STREAK } from "./route.js";
+import { Route, STREAK } from "./route.js";
 import { type Event, errandLimit, type Outcome, REST, type Span, Step } from "./step.js";
 
 /** Requests that go direct have the home checked sooner, but no more often than this. */
@@ -18,8 +19,9 @@ export class Router {
   private away: Detour | null = null;
   /** The group that the one check of the home is under way for. */
   private checking: number | null = null;
-  /** The earliest next check for a new request's sake, for one that is stuck, and in any case. */
-  private checkDue = { wanted: 0, stuck: 0, regular: 0 };
+  /** The earliest next check for a new request's sake, for one that is stuck, if the home is gone, and in any case. */
+  private checkDue = { wanted: 0, stuck: 0, gone: 0, regular: 0 };
+  private readonly trouble = new Trouble();
 
   constructor(
     private readonly hasHome: boolean,
@@ -28,8 +30,9 @@ export class Router {
 
   /** Takes a time that never falls, and a uniform `random` below 65,536. The step's `wake` wants a `Tick`. */
   handle(now: number, random: number, group: number, event: Event): Pick<Step, "decisions" | "wake"> {
-    const step = new Step(now, random, group);
-    const wasAtHome = ![...this.routes.values()].some((route) => this.isAway(route));
+    const wasAtHome = !this.isAnyAway;
+    if (!wasAtHome) this.trouble.goOn(now);
+    const step = new Step(now, random, this.trouble.rest(now), group);
     if ((event.type === "Begin" || event.type === "Moved") && !this.routes.has(group))
       this.routes = new Map([...this.routes.set(group, new Route())].sort(([a], [b]) => a - b));
     const route = this.routes.get(group);
@@ -38,6 +41,7 @@ export class Router {
     // Only what is still waited for after the event may wake the router.
     step.wake = Infinity;
     this.settle(step);
+    if (this.isAnyAway) this.trouble.noteAway(now);
     return step;
   }
 
@@ -52,6 +56,10 @@ export class Router {
 
   private isAway(route: Route): boolean {
     return (this.away ?? route.detour) !== null;
+  }
+
+  private get isAnyAway(): boolean {
+    return [...this.routes.values()].some((route) => this.isAway(route));
   }
 
   private get isAnyStuck(): boolean {
@@ -80,21 +88,27 @@ export class Router {
     const request = route.requests.get(id);
     if (news === "Answered") {
       if (request) route.answered(step, request, way);
-      [route.detour, this.away] = [afterAnswer(route.detour, way), afterAnswer(this.away, way)];
+      [route.detour, this.away] = [route.detour?.afterAnswer(way) ?? null, this.away?.afterAnswer(way) ?? null];
     } else if (request?.way !== way || request.state === "Due") return;
     else if (news === "Silent") {
       request.fallSilent(step);
-      if (way === "Home" && route.turn.isFar(step, request)) this.leave(step, step);
-    } else if (news === "SentOn") {
-      if (request.sentOnAt === Infinity) request.sentOnAt = step.after([0, route.turn.extraSpread]);
+      if (way === "Home" && route.turn.isFar(step, request)) this.leave(step, "Gone");
+    } else if (news === "SentOn" || news === "Congested") {
+      if (request.sentOnAt < Infinity) return;
+      request.sentOnAt = step.after([0, route.turn.extraSpread]);
+      request.sentOnFor = news === "SentOn" ? "Gone" : "Full";
     } else if (news === "Overloaded") {
       // The home's trunk is open, and has room for orders.
       if (way === "Direct" && this.hasHome && request.kind === "Direct") request.kind = "Plain";
       route.overloaded(step, request);
-    } else if ("Heard" in news) request.hear(step.now, news.Heard);
-    else {
+    } else if (news === "Down") request.leaveFor = "Outrun";
+    else if ("Heard" in news) {
+      request.hear(step.now, news.Heard);
+      // The home has only stood still.
+      if (request.state === "Open" && way === "Home" && this.away?.isUntried) this.away = null;
+    } else {
       route.fail(step, id, request, news.Failed);
-      if (way === "Home" && (news.Failed === "Unreachable" || news.Failed === "Crowded")) this.leave(step, step);
+      if (way === "Home" && (news.Failed === "Unreachable" || news.Failed === "Crowded")) this.leave(step, "Gone");
     }
   }
 
@@ -113,7 +127,7 @@ export class Router {
     } else if (event.type === "Probed" && route.errand === "Probe") {
       route.errand = null;
       if (event.outcome !== "Answered") route.probeFailed(step);
-      else if (route.doubts(step).isSilent) this.leave(step, "Delay");
+      else if (route.doubts(step).isSilent) this.leave(step, "Outrun");
       else route.probeAnswered(step);
     } else if (event.type === "Searched" && route.errand === "Search") {
       route.errand = null;
@@ -131,11 +145,12 @@ export class Router {
     this.checking = null;
     this.putOffCheck(step);
     route.homeMayHelp = outcome === "Waiting" || outcome === "Silent";
-    const unlessOver = (it: Detour | null, isStuck: boolean) => (it && !isStuck && step.now < it.until ? it : null);
+    const unlessOver = (it: Detour | null, isStuck: boolean) =>
+      it && !isStuck && step.now < it.checkedFrom ? it : null;
     if (outcome === "Answered") {
       [this.away, route.detour] = [unlessOver(this.away, this.isAnyStuck), unlessOver(route.detour, route.isStuck)];
       // A check that came too early must not put the return off.
-      this.checkDue.regular = Math.min(this.checkDue.regular, (this.away ?? route.detour)?.until ?? Infinity);
+      this.checkDue.regular = Math.min(this.checkDue.regular, (this.away ?? route.detour)?.checkedFrom ?? Infinity);
     } else if (outcome === "Waiting") {
       // An outage of the authority is waited out at the home.
       this.away = this.isAnyStuck ? null : this.away;
@@ -144,12 +159,13 @@ export class Router {
   }
 
   private putOffCheck(step: Step): void {
-    this.checkDue = { wanted: step.now + CHECK_GAP, stuck: step.after(VIGIL), regular: step.after(REST) };
+    const [stuck, gone, regular] = [step.after(VIGIL), step.after(step.rest), step.after(REST)];
+    this.checkDue = { wanted: step.now + CHECK_GAP, stuck, gone, regular };
   }
 
   /** Takes the whole client away from its home. */
-  private leave(step: Step, cause: Detour["cause"]): void {
-    this.away = detour(step, REST, cause);
+  private leave(step: Step, cause: Cause): void {
+    this.away = new Detour(step, cause);
     step.decide({ type: "Close", way: "Home" });
   }
 
@@ -178,10 +194,13 @@ export class Router {
       .sort(([, a], [, b]) => Number(b.wantsCheck) - Number(a.wantsCheck) || a.checkedAt - b.checkedAt);
     if (!first) return;
     const [group, route] = first;
-    const { wanted, stuck, regular } = this.checkDue;
+    const { wanted, stuck, gone, regular } = this.checkDue;
     // A home that has sent its users away itself is alive, and has enough to do.
-    const isWatched = [...this.routes.values()].some((it) => it.isStuck && (this.away || it.detour?.cause === "Delay"));
-    const usual = isWatched ? Math.min(stuck, regular) : regular;
+    const isWatched = [...this.routes.values()].some(
+      (it) => it.isStuck && (this.away || it.detour?.cause === "Held" || it.detour?.cause === "Outrun"),
+    );
+    const isGone = this.away || [...this.routes.values()].some((it) => it.detour?.isForOutage);
+    const usual = Math.min(regular, isGone ? gone : Infinity, isWatched ? stuck : Infinity);
     if (!step.hasCome(route.wantsCheck ? wanted : usual)) return;
     [route.wantsCheck, route.checkedAt, this.checking, step.group] = [false, step.now, group, group];
     step.decide({ type: "Check", limit: errandLimit(route.search.rounds) });

@@ -9,17 +9,28 @@ export type Way = "Home" | "Direct";
  */
 export type Kind = "Plain" | "Gap" | "Reopen" | "Upkeep" | "Early" | "Direct";
 /** `Unreachable`: no replica took a connection. `Crowded`: one turned it away.
- * `Behind`: it lacks part of the chain. `Declined`: its own no. */
+ * `Behind`: it lacks part of the chain, or its tail is too late. `Declined`: its own no. */
 export type Failure =
-  { Busy: number } | "Unavailable" | "Unreachable" | "Crowded" | "Behind" | "CutOff" | "Declined" | "Lied" | "Disowned";
+  | { Busy: number }
+  | "Unavailable"
+  | "Unreachable"
+  | "Crowded"
+  | "Behind"
+  | "CutOff"
+  | "Congested"
+  | "Declined"
+  | "Lied"
+  | "Disowned";
 /** Of a probe, a check or a call to a source. */
 export type Outcome = "Answered" | "Waiting" | "Silent" | "Failed";
 
 /**
  * Of a call. An answered request is an open tail until its `End`. Of a way that it has left, only an answer counts.
- * `SentOn`: the home has told an open tail that it is cut off, or that its link is full. `Heard` takes that back.
+ * `SentOn`: the home has told an open tail that it is cut off. `Congested`: that its link is full. `Heard` takes either
+ * back. `Down`: the home says that a request waits because it cannot reach the authority.
  */
-export type News = "Silent" | { Heard: number } | { Failed: Failure } | "Answered" | "Overloaded" | "SentOn";
+export type News =
+  "Silent" | { Heard: number } | { Failed: Failure } | "Answered" | "Overloaded" | "SentOn" | "Congested" | "Down";
 
 /** What has happened to one group. It is not located until it has `Moved`. */
 export type Event =
@@ -84,10 +95,11 @@ export class Step {
   readonly decisions: [group: number, Decision][] = [];
   wake = Infinity;
 
-  /** `group` is the one that decisions are for. */
+  /** `rest` is how long to leave a home alone that is gone. `group` is the one that decisions are for. */
   constructor(
     readonly now: number,
     readonly random: number,
+    readonly rest: Span,
     public group: number,
   ) {}
 

@@ -41,10 +41,12 @@ pub(crate) enum Failure {
     Unreachable,
     /// One turned the connection away, since it has too many callers.
     Crowded,
-    /// The server knows less of the chain than is needed.
+    /// The server knows less of the chain than is needed, or its tail is too late.
     Behind,
     /// The home says that it alone cannot reach the authority.
     CutOff,
+    /// The home says that its link is full.
+    Congested,
     /// The server's own no.
     Declined,
     /// It lied, held commits back, or is not the user's home.
@@ -72,15 +74,19 @@ pub(crate) enum Outcome {
 pub(crate) enum News {
     /// The server has given no sign of life for longer than a failover takes. The call goes on.
     Silent,
-    /// It has given one, and so many more bytes of the reply.
+    /// It has given one, and so many more bytes of the reply. Or a tail that was in doubt is well.
     Heard(u64),
     Failed(Failure),
     /// Until its end, the request is now an open tail.
     Answered,
     /// The home has shown the authority's fresh word that it is overloaded. Or a direct call waits in line.
     Overloaded,
-    /// The home has told an open tail that it is cut off, or that its link is full. `Heard` takes that back.
+    /// The home has told an open tail that it is cut off. `Heard` takes that back.
     SentOn,
+    /// The same, that its link is full.
+    Congested,
+    /// The home says that the request waits because it cannot reach the authority.
+    Down,
 }
 
 /// What has happened to one group.

@@ -3,6 +3,7 @@
 //! `docs/spec/protocol.md` has the rule, and `vectors/routes.json` holds both libraries to it. Whatever
 //! one client does in trouble, all the users of a home do at once.
 
+mod detour;
 mod events;
 mod request;
 mod route;
@@ -14,9 +15,10 @@ mod turn;
 
 use std::collections::BTreeMap;
 
+use detour::{Cause, Detour, Trouble};
 pub(crate) use events::{Decision, Event, Failure, Id, Kind, Ms, News, Outcome, Way};
 use request::Request;
-use route::{Cause, Detour, Errand, Route};
+use route::{Errand, Route};
 pub(crate) use sources::{Due, Occasion, Purpose, Source, Standing, TERM_ALONE, age_of_vouch};
 use step::*;
 
@@ -30,6 +32,7 @@ pub(crate) struct Router {
     /// The group that the one check of the home is under way for.
     checking: Option<Id>,
     check_due: CheckDue,
+    trouble: Trouble,
 }
 
 /// The earliest next check of the home.
@@ -39,19 +42,22 @@ struct CheckDue {
     wanted: Ms,
     /// If the home was dead or late, and a request is stuck.
     stuck: Ms,
+    /// If it is gone.
+    gone: Ms,
     regular: Ms,
 }
 
 impl CheckDue {
     fn after(step: &Step) -> Self {
-        Self { wanted: step.now + CHECK_GAP, stuck: step.after(VIGIL), regular: step.after(REST) }
+        let [stuck, gone, regular] = [VIGIL, step.rest, REST].map(|span| step.after(span));
+        Self { wanted: step.now + CHECK_GAP, stuck, gone, regular }
     }
 }
 
 impl Router {
     pub fn new(has_home: bool, outage_limit: Ms) -> Self {
-        let (routes, away, checking, check_due) = Default::default();
-        Self { has_home, outage_limit, routes, away, checking, check_due }
+        let (routes, away, checking, check_due, trouble) = Default::default();
+        Self { has_home, outage_limit, routes, away, checking, check_due, trouble }
     }
 
     /// Takes an event of `group`, with a time that never falls and a uniform random number.
@@ -62,8 +68,12 @@ impl Router {
         group: Id,
         event: Event,
     ) -> (Vec<(Id, Decision)>, Option<Ms>) {
-        let mut step = Step { now, random, group, decisions: Vec::new(), wake: None };
-        let was_at_home = !self.routes.values().any(|route| self.is_away(route));
+        let was_at_home = self.is_at_home();
+        if !was_at_home {
+            self.trouble.go_on(now);
+        }
+        let rest = self.trouble.rest(now);
+        let mut step = Step { now, random, rest, group, decisions: Vec::new(), wake: None };
         self.take(&mut step, event);
         if was_at_home {
             self.check_due = CheckDue::after(&step);
@@ -71,6 +81,9 @@ impl Router {
         // Only what is still waited for after the event may wake the router.
         step.wake = None;
         self.settle(&mut step);
+        if !self.is_at_home() {
+            self.trouble.note_away(now);
+        }
         (step.decisions, step.wake)
     }
 
@@ -78,8 +91,8 @@ impl Router {
         self.routes.get(&group)?.requests.get(&request)?.deadline()
     }
 
-    fn is_away(&self, route: &Route) -> bool {
-        self.away.or(route.detour).is_some()
+    fn is_at_home(&self) -> bool {
+        self.routes.values().all(|route| self.away.or(route.detour).is_none())
     }
 
     fn is_any_stuck(&self) -> bool {
@@ -109,10 +122,17 @@ impl Router {
                 };
                 match news {
                     News::Failed(failure) => route.fail(step, id, failure),
-                    News::Heard(bytes) => request.hear(step.now, bytes),
-                    News::SentOn => {
+                    News::Heard(bytes) => {
+                        request.hear(step.now, bytes);
+                        // The home has only stood still.
+                        self.away
+                            .take_if(|it| request.is_open() && way == Way::Home && it.is_untried());
+                    }
+                    News::Down => request.leave_for = Cause::Outrun,
+                    News::SentOn | News::Congested => {
+                        let cause = if news == News::SentOn { Cause::Gone } else { Cause::Full };
                         let turn = step.after((0, route.turn.extra_spread()));
-                        request.sent_on_at.get_or_insert(turn);
+                        request.sent_on_at.get_or_insert((turn, cause));
                     }
                     News::Overloaded => {
                         // The home's trunk is open, and has room for orders.
@@ -130,7 +150,7 @@ impl Router {
                     _ => request.fall_silent(step),
                 }
                 if way == Way::Home && is_gone {
-                    self.leave(step, Cause::Crowd(step.now, step.random));
+                    self.leave(step, Cause::Gone);
                 }
             }
             Event::End { request } => _ = route.requests.remove(&request),
@@ -144,7 +164,7 @@ impl Router {
             Event::Probed { outcome } if route.errand == Some(Errand::Probe) => {
                 route.errand = None;
                 match (outcome, route.doubts(step)) {
-                    (Outcome::Answered, (true, _)) => self.leave(step, Cause::Delay),
+                    (Outcome::Answered, (true, _)) => self.leave(step, Cause::Outrun),
                     (Outcome::Answered, _) => route.probe_answered(step),
                     _ => route.probe_failed(step),
                 }
@@ -158,17 +178,18 @@ impl Router {
                 route.home_may_help = matches!(outcome, Outcome::Waiting | Outcome::Silent);
                 match outcome {
                     Outcome::Answered => {
-                        self.away.take_if(|it| is_any_stuck || step.now >= it.until);
-                        route.detour.take_if(|it| route.is_stuck || step.now >= it.until);
+                        self.away.take_if(|it| is_any_stuck || step.now >= it.checked_from);
+                        route.detour.take_if(|it| route.is_stuck || step.now >= it.checked_from);
                         // A check that came too early must not put the return off.
                         if let Some(detour) = self.away.or(route.detour) {
-                            self.check_due.regular = self.check_due.regular.min(detour.until);
+                            self.check_due.regular =
+                                self.check_due.regular.min(detour.checked_from);
                         }
                     }
                     // An outage of the authority is waited out at the home.
                     Outcome::Waiting => {
                         self.away.take_if(|_| is_any_stuck);
-                        route.detour.take_if(|it| route.is_stuck && !it.is_for_lie());
+                        route.detour.take_if(|it| route.is_stuck && it.cause != Cause::Lie);
                     }
                     _ if self.away.is_some() => step.decide(Decision::Close { way: Way::Home }),
                     _ => {}
@@ -221,7 +242,7 @@ impl Router {
 
     /// Takes the whole client away from its home.
     fn leave(&mut self, step: &mut Step, cause: Cause) {
-        self.away = Some(Detour::new(step, REST, cause));
+        self.away = Some(Detour::new(step, cause));
         step.decide(Decision::Close { way: Way::Home });
     }
 
@@ -247,9 +268,13 @@ impl Router {
     /// One check at a time watches for the home's return. The groups take turns.
     fn check(&mut self, step: &mut Step) {
         // A home that has sent its users away itself is alive, and has enough to do.
-        let may_be_dead =
-            |route: &Route| self.away.is_some() || route.detour.is_some_and(Detour::is_for_delay);
+        let may_be_dead = |route: &Route| {
+            self.away.is_some()
+                || route.detour.is_some_and(|it| matches!(it.cause, Cause::Held | Cause::Outrun))
+        };
         let is_watched = self.routes.values().any(|route| route.is_stuck && may_be_dead(route));
+        let is_gone = self.away.is_some()
+            || self.routes.values().any(|route| route.detour.is_some_and(Detour::is_for_outage));
         let is_checked = |route: &Route| {
             self.away.or(route.detour).is_some()
                 && (route.wants_check || !route.requests.is_empty())
@@ -259,8 +284,9 @@ impl Router {
         else {
             return;
         };
-        let CheckDue { wanted, stuck, regular } = self.check_due;
-        let usual = if is_watched { stuck.min(regular) } else { regular };
+        let CheckDue { wanted, stuck, gone, regular } = self.check_due;
+        let usual = if is_gone { gone.min(regular) } else { regular };
+        let usual = if is_watched { stuck.min(usual) } else { usual };
         if step.has_come(if route.wants_check { wanted } else { usual }) {
             (route.wants_check, route.checked_at) = (false, step.now);
             (self.checking, step.group) = (Some(group), group);

@@ -1,5 +1,6 @@
 //! One request or tail, as the router sees it.
 
+use super::detour::Cause;
 use super::events::{Kind, Ms, Way};
 use super::step::*;
 
@@ -27,9 +28,11 @@ pub(super) struct Request {
     /// How long after a probe that is.
     grace: Ms,
     /// The home has sent the tail on, which goes then unless it has moved again.
-    pub sent_on_at: Option<Ms>,
+    pub sent_on_at: Option<(Ms, Cause)>,
     /// The home has said that it cannot answer, so the authority is not what it waits for.
     pub is_home_unwell: bool,
+    /// Why the home is left, if that comes to it.
+    pub leave_for: Cause,
     /// The server is silent, and from then on that is acted on.
     pub silent_at: Option<Ms>,
     /// It waits in the authority's line.
@@ -60,6 +63,7 @@ impl Request {
             grace: 0,
             sent_on_at: None,
             is_home_unwell: false,
+            leave_for: Cause::Held,
             silent_at: None,
             is_in_line: false,
             is_lost: false,
@@ -105,7 +109,7 @@ impl Request {
     pub fn turn(&mut self, step: &Step, way: Way, due: Ms) {
         (self.way, self.state, self.hope) = (way, State::Due(due), due);
         (self.silent_at, self.is_lost, self.is_in_line) = (None, false, false);
-        (self.leave_at, self.is_home_unwell) = (None, false);
+        (self.leave_at, self.is_home_unwell, self.leave_for) = (None, false, Cause::Held);
         let left = self.deadline().map(|deadline| deadline.saturating_sub(step.now).min(HOLD_MAX));
         self.grace = match way {
             Way::Home => left.map_or(GRACE_MAX, |left| GRACE_MAX.min(left / 5)),

@@ -2,57 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use super::detour::{Cause, Detour};
 use super::events::{Decision, Failure, Id, Kind, Ms, Outcome, Way};
 use super::request::{Request, State};
 use super::step::*;
 use super::turn::Turn;
-
-/// Why the home was left.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Cause {
-    /// It was late, which it makes up for by answering first.
-    Delay,
-    /// It has failed all its users at this moment. The number draws each one's turn.
-    Crowd(Ms, u16),
-    Fault,
-    Lie,
-}
-
-/// A time away from the home.
-#[derive(Clone, Copy)]
-pub(super) struct Detour {
-    /// The home is not gone back to sooner, unless the authority cannot be reached without it.
-    pub until: Ms,
-    cause: Cause,
-}
-
-impl Detour {
-    pub fn new(step: &Step, rest: Span, cause: Cause) -> Self {
-        Self { until: step.after(rest), cause }
-    }
-
-    pub fn after_answer(self, way: Way) -> Option<Self> {
-        match (way, self.cause) {
-            (Way::Home, Cause::Delay) => None,
-            // The connection is there, so the others need not wait their turn.
-            (Way::Direct, Cause::Crowd(..)) => Some(Self { cause: Cause::Fault, ..self }),
-            _ => Some(self),
-        }
-    }
-
-    pub fn is_for_delay(self) -> bool {
-        self.cause == Cause::Delay
-    }
-
-    pub fn is_for_lie(self) -> bool {
-        self.cause == Cause::Lie
-    }
-
-    fn turn_of(&self, kind: Kind) -> Ms {
-        let Cause::Crowd(began, random) = self.cause else { return 0 };
-        began + share(if kind == Kind::Reopen { TAIL_SPREAD } else { SPREAD }, random)
-    }
-}
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Errand {
@@ -157,7 +111,8 @@ impl Route {
             | Failure::Unreachable
             | Failure::Crowded
             | Failure::Behind
-            | Failure::CutOff => {
+            | Failure::CutOff
+            | Failure::Congested => {
                 self.failures += 1;
                 due = step.after_backoff(self.failures, request.pause_max());
             }
@@ -188,9 +143,11 @@ impl Route {
                 self.probe_due.1 = self.probe_due.1.min(step.after(round_gap(self.probes)));
             }
         }
-        let mut rest = match failure {
-            Failure::Behind | Failure::CutOff | Failure::Declined => Some(REST),
-            Failure::Lied => Some(LONG_REST),
+        let mut cause = match failure {
+            Failure::Behind | Failure::Declined => Some(Cause::Fault),
+            Failure::CutOff => Some(Cause::Gone),
+            Failure::Congested => Some(Cause::Full),
+            Failure::Lied => Some(Cause::Lie),
             _ => None,
         };
         if let State::Open(since) = opened {
@@ -199,17 +156,15 @@ impl Route {
             let goes_on = count > 0 && step.now < since + BRIEF;
             self.streak = if goes_on { (count + 1, began) } else { (1, step.now) };
             if goes_on && count >= STREAK_FREE && step.now > began + STREAK_MAX {
-                rest = rest.or(Some(REST));
+                cause = cause.or(Some(Cause::Fault));
             }
         }
-        if let (Way::Home, Some(rest)) = (way, rest) {
-            let cause = match failure {
-                Failure::CutOff => Cause::Crowd(step.now, step.random),
-                Failure::Lied => Cause::Lie,
-                _ => Cause::Fault,
-            };
-            self.detour = Some(Detour::new(step, rest, cause));
-            self.turn.clear();
+        if let (Way::Home, Some(cause)) = (way, cause) {
+            self.detour = Some(Detour::new(step, cause));
+            // A home that is cut off or full tells all its users at once, so they keep their turns.
+            if !matches!(cause, Cause::Gone | Cause::Full) {
+                self.turn.clear();
+            }
         }
     }
 
@@ -297,14 +252,20 @@ impl Route {
 
     /// Sends each request that is due the way that it should go now. `away` is the whole client's.
     pub fn send(&mut self, step: &mut Step, has_home: bool, away: Option<Detour>) {
-        let first = self.requests.values().filter_map(|request| request.sent_on_at).min();
-        if first.is_some_and(|at| step.has_come(at)) && self.detour.is_none() {
-            self.detour = Some(Detour::new(step, REST, Cause::Crowd(step.now, step.random)));
+        let sent_on = self.requests.values().filter_map(|request| request.sent_on_at);
+        if let Some((at, cause)) = sent_on.min_by_key(|it| it.0)
+            && step.has_come(at)
+            && self.detour.is_none()
+        {
+            self.detour = Some(Detour::new(step, cause));
             self.turn.clear();
         }
-        let first = self.requests.values().filter_map(|request| request.leave_at).min();
-        if first.is_some_and(|at| step.has_come(at)) && self.detour.is_none() {
-            self.detour = Some(Detour::new(step, REST, Cause::Delay));
+        let late = self.requests.values().filter_map(|it| Some((it.leave_at?, it.leave_for)));
+        if let Some((at, cause)) = late.min_by_key(|it| it.0)
+            && step.has_come(at)
+            && self.detour.is_none()
+        {
+            self.detour = Some(Detour::new(step, cause));
             self.turn.clear();
         }
         let detour = self.detour.or(away);
@@ -316,7 +277,13 @@ impl Route {
                 return false;
             }
             if request.is_open() {
-                let stays = request.way == usual;
+                // Another request's lateness is no fault of this tail, whose own would show in a spot check.
+                let is_kept = match (self.detour, away) {
+                    (Some(it), None) => it.cause == Cause::Held,
+                    (None, Some(it)) => it.is_untried(),
+                    _ => false,
+                };
+                let stays = request.way == usual || request.way == Way::Home && is_kept;
                 if !stays {
                     step.decide(Decision::Reopen { request: id });
                 }

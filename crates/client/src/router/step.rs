@@ -17,6 +17,8 @@ pub(super) const TAIL_SPREAD: Ms = 2000;
 pub(super) const FAILOVER: Span = (1500, 2000);
 /// How long a home is left alone after a failure, and then between checks.
 pub(super) const REST: Span = (30_000, 60_000);
+/// A home that was gone is left alone for about as long again, but at least so long.
+pub(super) const REST_MIN: Ms = 2000;
 /// The same, after a fault that waiting is unlikely to mend.
 pub(super) const LONG_REST: Span = (600_000, 660_000);
 /// Requests that go direct have the home checked sooner, but no more often than this.
@@ -68,6 +70,8 @@ pub(super) fn vouch_gap(vouched: u32) -> Ms {
 pub(super) struct Step {
     pub now: Ms,
     pub random: u16,
+    /// How long to leave a home alone that is gone.
+    pub rest: Span,
     /// The group that decisions are for.
     pub group: Id,
     pub decisions: Vec<(Id, Decision)>,

@@ -201,7 +201,7 @@ fn a_dead_home(it: &mut Model) {
     it.run(200_000);
     let direct = it.sends(Way::Direct);
     assert!(direct.len() == 3 && direct[0] <= 2580 && direct[2] <= 2660, "{direct:?}");
-    assert!(times!(it, Decision::Check { .. }).len() <= 6);
+    assert!(times!(it, Decision::Check { .. }).len() <= 12);
     assert_eq!(times!(it, Decision::Search { .. } | Decision::Probe { .. }), [0; 0]);
     it.home = Does::Answer;
     it.run(61_000);
@@ -218,7 +218,10 @@ fn a_frozen_home(it: &mut Model) {
     assert!(direct.len() == 2 && direct[0] == direct[1] && direct[0] <= 3430, "{direct:?}");
     it.write(1);
     it.run(5000);
-    assert_eq!((it.sends(Way::Direct)[2], times!(it, Decision::Check { .. }).len()), (4000, 1));
+    assert!(
+        it.sends(Way::Direct)[2] == 4000
+            && (1..=2).contains(&times!(it, Decision::Check { .. }).len())
+    );
 }
 
 fn a_silent_home_that_answers_before_the_authority(it: &mut Model) {
@@ -427,6 +430,7 @@ fn anything(it: &mut Model) {
             9 => it.tell(group, call(request, way, News::Failed(failure))),
             10 => it.tell(group, call(request, way, News::Heard(a as u64))),
             11 => it.tell(group, call(request, way, News::Silent)),
+            14 if a % 3 == 0 => it.tell(group, call(request, way, News::Down)),
             14 => it.tell(group, Event::Counted { members: 20 * b as u64 }),
             12 => it.tell(group, Event::End { request }),
             13 => {
@@ -654,13 +658,87 @@ fn a_crowds_tail_that_is_sent_on_again_and_again(it: &mut Model) {
 
 #[test]
 fn a_large_groups_readers_who_are_sent_on_leave_evenly_within_a_minute() {
-    let mut by_ten_seconds = [0; 7];
-    for seed in 0..600 {
-        let it = &mut Model::new(true, seed);
-        a_crowds_tail_that_is_sent_on_again_and_again(it);
-        by_ten_seconds[it.sends(Way::Direct)[0] as usize / 10_000] += 1;
+    for story in [
+        a_crowds_tail_that_is_sent_on_again_and_again,
+        a_crowds_reopening_tail_that_is_sent_on_keeps_its_turn,
+    ] {
+        let mut by_ten_seconds = [0; 7];
+        for seed in 0..600 {
+            let it = &mut Model::new(true, seed);
+            story(it);
+            by_ten_seconds[it.sends(Way::Direct)[0] as usize / 10_000] += 1;
+        }
+        assert!(by_ten_seconds.iter().all(|count| *count < 150), "{by_ten_seconds:?}");
     }
-    assert!(by_ten_seconds.iter().all(|count| *count < 150), "{by_ten_seconds:?}");
+}
+
+/// K2553.
+fn a_crowds_reopening_tail_that_is_sent_on_keeps_its_turn(it: &mut Model) {
+    let failure = [Failure::CutOff, Failure::Congested][usize::from(it.roll()) % 2];
+    lose_the_home_of_a_crowd(it, Does::Fail(failure));
+    keep_reopening(it, 66_000);
+    assert!(is_open_at(it, Way::Direct));
+}
+
+/// K2554.
+fn a_tail_that_keeps_up_stays_while_a_held_request_goes_round(it: &mut Model) {
+    it.follow(1);
+    it.home = Does::Wait;
+    it.write(1);
+    it.run(20_000);
+    assert!(it.sends(Way::Direct).len() == 1 && is_open_at(it, Way::Home));
+}
+
+/// K526.
+fn a_home_that_alone_takes_the_authority_for_down_is_left_only_briefly(it: &mut Model) {
+    it.follow(1);
+    it.home = Does::Wait;
+    let request = it.write(1);
+    it.tell(1, call(request, Way::Home, News::Down));
+    while !is_open_at(it, Way::Direct) {
+        it.run(100);
+    }
+    it.home = Does::Answer;
+    it.run(4400);
+    assert!(it.now < 20_000 && is_open_at(it, Way::Home));
+}
+
+/// K2554.
+fn a_crowds_tail_whose_home_stands_still_and_goes_on(it: &mut Model) {
+    let tail = it.follow(1);
+    it.tell(1, Event::Counted { members: 10_000_000 });
+    it.home = Does::Nothing;
+    let test = it.begin(1, Kind::Upkeep, LIMIT, false);
+    it.run(5000);
+    if times!(it, Decision::Probe { .. }).is_empty() && it.sends(Way::Direct).is_empty() {
+        it.tell(1, Event::End { request: test });
+        it.tell(1, call(tail, Way::Home, News::Heard(0)));
+        it.run(100_000);
+        assert!(is_open_at(it, Way::Home) && times!(it, Decision::Reopen { .. }).is_empty());
+    }
+}
+
+fn a_full_home_is_left_alone_for_a_whole_rest(it: &mut Model) {
+    let tail = it.follow(1);
+    it.tell(1, call(tail, Way::Home, News::Congested));
+    it.run(29_000);
+    assert!(is_open_at(it, Way::Direct) && times!(it, Decision::Check { .. }).is_empty());
+}
+
+/// K526.
+fn a_home_that_comes_and_goes(it: &mut Model) {
+    let mut away = Vec::new();
+    it.follow(1);
+    for _ in 0..8 {
+        let (began, tail) = (it.now, it.requests.len() as Id - 1);
+        it.tell(1, call(tail, Way::Home, News::SentOn));
+        while !is_open_at(it, Way::Home) {
+            it.run(100);
+        }
+        away.push(it.now - began);
+        it.run(5000);
+    }
+    assert!(away[0] < 4500 && away[7] >= 30_000, "{away:?}");
 }
 
 /// The first check is an early one, and the others come as they do once one has failed.
@@ -757,6 +835,12 @@ fn each_story_holds_for_any_chances_and_the_vectors_are_up_to_date() {
         a_crowds_tail_that_is_sent_on_again_and_again,
         a_home_that_holds_an_early_check_in_a_crowd_and_the_next,
         a_crowd_whose_authority_is_gone_searches_late,
+        a_crowds_reopening_tail_that_is_sent_on_keeps_its_turn,
+        a_tail_that_keeps_up_stays_while_a_held_request_goes_round,
+        a_crowds_tail_whose_home_stands_still_and_goes_on,
+        a_full_home_is_left_alone_for_a_whole_rest,
+        a_home_that_alone_takes_the_authority_for_down_is_left_only_briefly,
+        a_home_that_comes_and_goes,
         anything
     ];
     let mut cases = Vec::new();

@@ -8,6 +8,7 @@ pub mod join;
 mod losses;
 mod newest;
 mod offers;
+mod owed;
 pub mod selection;
 mod spot_check;
 mod start;
@@ -204,14 +205,18 @@ impl Session {
                 self.spot_checks.excuse(self.unread_since.elapsed());
                 let reading = Reading(&mut self.unread_since);
                 self.spot_checks.compare_receipts(&self.group, tail);
-                self.spot_checks.compare_heads(tail);
-                let is_relayed =
-                    self.group.finder().is_relayed(self.group.client(), tail.connection.way);
+                if self.spot_checks.compare_heads(tail) {
+                    drop(reading);
+                    self.tell_reachable();
+                    continue;
+                }
+                let way = tail.connection.way;
+                let is_relayed = self.group.finder().is_relayed(self.group.client(), way);
                 self.spot_checks.set_looks_live(&self.group, is_relayed && self.is_reachable);
                 let news = tokio::select! {
                     biased;
                     // Before the tail, which a home could keep ready for good.
-                    checked = self.spot_checks.next(&self.group, &self.delivery.modes) => checked.map(|()| News::Checked),
+                    checked = self.spot_checks.next(&self.group, &self.delivery.modes, way) => checked.map(|()| News::Checked),
                     () = self.offers.changed(&self.group) => {
                         self.delivery.tell(Event::Offers);
                         continue;
@@ -223,7 +228,10 @@ impl Session {
                     Ok(News::Advanced(head, commits)) => self.advanced(head, commits),
                     Ok(News::Chain) => self.announce_tenures(u32::MAX),
                     Ok(News::Offers) => self.offers.announce(&self.group),
-                    Ok(News::Status(status)) => self.set_upstream_down(status.is_down()),
+                    Ok(News::Status(status)) => {
+                        self.spot_checks.take_status(status);
+                        self.set_upstream_down(status.is_down());
+                    }
                     // A former authority may keep a tail open and quiet for as long as it likes.
                     Ok(News::Checked) if self.is_tail_outdated() => self.ended(End::Renew)?,
                     Ok(News::Checked) => self.tell_reachable(),
@@ -440,7 +448,7 @@ impl Session {
     }
 
     fn tell_reachable(&mut self) {
-        let is_reachable = !self.is_upstream_down && self.spot_checks.is_answered();
+        let is_reachable = !self.is_upstream_down && self.spot_checks.is_confirmed();
         if std::mem::replace(&mut self.is_reachable, is_reachable) != is_reachable {
             self.delivery.tell(Event::Reachable(is_reachable));
         }
@@ -461,6 +469,10 @@ impl Session {
         let fault = match end {
             End::Final(error) => return Err(error),
             End::Fault(fault) => Some(fault),
+            End::Late => {
+                connection.end_late(&self.group);
+                return Ok(());
+            }
             End::Renew => None,
         };
         let server = connection.link.server();

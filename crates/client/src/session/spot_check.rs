@@ -9,24 +9,23 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{RemoteHandle, select_all};
 use guildhall_protocol::limits::STATUS_PERIOD;
-use guildhall_protocol::{Head, Modes, Operation, Statement, StreamId};
+use guildhall_protocol::{Head, Modes, Operation, Statement, Status, StreamId};
 use tokio::time::{Instant, Sleep, sleep};
 
+use super::owed::{GRACE, Owed};
+use crate::connection::Connection;
+use crate::exchange::Exchange;
 use crate::query::Query;
 use crate::question::Routing;
 use crate::router::{TERM_ALONE, Way};
 use crate::tail::{End, Tail};
 use crate::{Error, Group};
 
-/// How long a tail has to bring what a spot check showed. Time in which the application is not
-/// reading does not count.
-const GRACE: Duration = Duration::from_secs(10);
-
 /// The spot checks of one session. They keep to their times, however long a server holds one up.
 ///
 /// A check passes only once the tail has brought what it showed. One that fails for good ends the
-/// tail, so that a snapshot takes its place. One that gets no answer leaves the tail open, but
-/// [unconfirmed](Self::is_answered).
+/// tail, so that a snapshot takes its place. One that gets no answer, or that the tail is late for,
+/// leaves it open, but [unconfirmed](Self::is_confirmed).
 pub(crate) struct SpotChecks {
     /// When the last one began, and how long after that the next is due.
     planned: (Instant, Duration),
@@ -37,8 +36,7 @@ pub(crate) struct SpotChecks {
     /// The oldest, which is left the time to go around a home, and the newest, each with when it
     /// began. They run by themselves, so a slow application does not make them fail.
     under_way: Vec<(Instant, RemoteHandle<Result<Shown, Error>>)>,
-    /// What the tail has yet to bring, and by when.
-    owed: Option<(Statement, Instant)>,
+    owed: Option<Owed>,
     /// When the tail was last compared with the reader's receipts, and those that it lacked.
     lacked: (Instant, Vec<Head>),
     is_answered: bool,
@@ -52,6 +50,7 @@ pub(crate) struct SpotChecks {
 struct Shown {
     statement: Statement,
     before: Vec<Head>,
+    way: Way,
 }
 
 impl Shown {
@@ -65,9 +64,10 @@ impl Shown {
         let mut query = Query::new(check, routing, move |verifier, ask, signed| {
             verifier.check(ask, &held, signed)
         });
-        let (mut statement, disputed) = (group.exchange(&mut query).await?, group.disputed());
+        let (mut statement, Connection { way, .. }) = Exchange::new(&group).run(&mut query).await?;
+        let disputed = group.disputed();
         statement.heads.retain(|head| !disputed.contains(&head.stream));
-        Ok(Self { statement, before })
+        Ok(Self { statement, before, way })
     }
 
     fn goes_back(&self) -> bool {
@@ -105,10 +105,16 @@ impl SpotChecks {
         }
     }
 
-    /// Whether the authority has answered since a check last went unanswered. Without that,
-    /// nothing shows that the tail is live, whatever its server says.
-    pub fn is_answered(&self) -> bool {
-        self.is_answered
+    /// Whether the authority has answered since a check last went unanswered, and the tail is not late.
+    /// Without that, nothing shows that it is live, whatever its server says.
+    pub fn is_confirmed(&self) -> bool {
+        self.is_answered && self.owed.as_ref().is_none_or(|it| !it.is_late)
+    }
+
+    /// Takes what the tail's server says.
+    pub fn take_status(&mut self, status: Status) {
+        let is_admitted = matches!(status, Status::Waiting | Status::Congested);
+        self.owed.iter_mut().for_each(|it| it.is_admitted |= is_admitted);
     }
 
     /// Makes the next one at once.
@@ -187,8 +193,8 @@ impl SpotChecks {
     }
 
     /// Waits for the next one to end or to be overdue, or until receipts are to be compared. Safe to cancel.
-    /// It fails once the tail is overdue with what it [owes](Self::compare_heads).
-    pub async fn next(&mut self, group: &Group, modes: &Modes) -> Result<(), End> {
+    /// It fails once the tail, which comes by `way`, is too late with what it [owes](Self::compare_heads).
+    pub async fn next(&mut self, group: &Group, modes: &Modes, way: Way) -> Result<(), End> {
         if self.is_hastened {
             self.begin(group, modes);
         }
@@ -196,7 +202,7 @@ impl SpotChecks {
             let (compared_at, is_any) = (self.lacked.0 + GRACE, !self.under_way.is_empty());
             let due = self.due().filter(|due| *due <= compared_at);
             let wake = due.unwrap_or(compared_at);
-            let overdue = self.owed.as_ref().map(|(_, due)| *due).filter(|due| *due <= wake);
+            let overdue = self.owed.as_ref().map(Owed::due).filter(|due| *due <= wake);
             self.timer.as_mut().reset(overdue.unwrap_or(wake));
             let ended = async { select_all(self.under_way.iter_mut().map(|it| &mut it.1)).await };
             tokio::select! {
@@ -204,8 +210,8 @@ impl SpotChecks {
                 (outcome, index, _) = ended, if is_any => break (outcome, index),
                 () = &mut self.timer => {}
             }
-            if overdue.is_some() {
-                return Err(End::Fault(crate::Fault::Withheld));
+            if let Some(owed) = self.owed.as_mut().filter(|_| overdue.is_some()) {
+                return owed.judge();
             } else if due.is_none() {
                 return Ok(());
             }
@@ -224,7 +230,8 @@ impl SpotChecks {
                 self.is_answered = true;
                 self.lapse.take_if(|lapse| *lapse <= began);
                 // What an earlier check showed stays due when it was.
-                self.owed.get_or_insert((shown.statement, Instant::now() + GRACE));
+                let has_held = (way, shown.way) == (Way::Home, Way::Direct);
+                self.owed.get_or_insert_with(|| Owed::new(shown.statement, has_held));
             }
             Err(error) if error.is_passing() => self.is_answered = false,
             Err(error @ Error::Forked(_)) => return Err(End::Final(error)),
@@ -235,7 +242,7 @@ impl SpotChecks {
 
     /// Notes that the application was not reading for `away`.
     pub fn excuse(&mut self, away: Duration) {
-        self.owed.iter_mut().for_each(|(_, due)| *due += away);
+        self.owed.iter_mut().for_each(|it| it.excuse(away));
         self.lacked.0 = Instant::now().min(self.lacked.0 + away);
     }
 
@@ -247,11 +254,11 @@ impl SpotChecks {
 
     /// What a check has shown, until the tail is seen to have brought it.
     pub fn owed(&self) -> Option<&Statement> {
-        self.owed.as_ref().map(|(shown, _)| shown)
+        self.owed.as_ref().map(|it| &it.shown)
     }
 
-    /// Notes if `tail` has brought what it owed.
-    pub fn compare_heads(&mut self, tail: &Tail) {
-        self.owed.take_if(|(shown, _)| tail.has_reached(shown));
+    /// Notes if `tail` has brought what it owed. Returns whether it was late, and no longer is.
+    pub fn compare_heads(&mut self, tail: &Tail) -> bool {
+        self.owed.take_if(|it| it.is_paid_by(tail)).is_some_and(|it| it.is_late)
     }
 }

@@ -238,3 +238,26 @@ fn a_reader_whom_a_full_replica_has_sent_on_comes_back_to_another() {
         assert!(before.len() == 1 && replicas().len() == 1 && replicas() != before);
     });
 }
+
+/// K2555.
+#[test]
+fn a_search_leaves_no_connection_to_other_addresses_of_the_users_home() {
+    run(async {
+        let world = Federation::new(Policy::SinceJoin).await;
+        let mut link = world.link.clone();
+        let (front, replicas) = world.second.addresses.split_at(1);
+        link.hints.push(Hint { addresses: replicas.to_vec(), ..world.second.clone() });
+        let home = Hint { addresses: front.to_vec(), ..world.second.clone() };
+        let User { key, node, .. } = world.user_with(Options::default());
+        let options = Options { home: Some(home), ..Options::default() };
+        let client = Client::new(key, Environment::from(&node.start(None)), options);
+        client.register("searcher").await.unwrap();
+        let group = client.invited(&link);
+        drop(group.join(&link, &View::default()).await.unwrap());
+        let dials = || replicas.iter().map(|it| world.world.usage(it).handshakes).sum::<u64>();
+        replicas.iter().for_each(|it| world.world.set_capacity(it, u32::MAX));
+        world.each_replica(&link.hints[0], Node::pause);
+        group.send_text(world.stream, "hello").await.unwrap_err();
+        assert!(dials() > 0 && !replicas.iter().any(|it| node.is_connected_to(it)));
+    });
+}

@@ -7,7 +7,6 @@ use crate::harness::*;
 use crate::stage::*;
 
 #[test]
-#[should_panic(expected = "K526: the tail is still direct")]
 fn a_tail_that_is_opened_as_a_split_ends_is_soon_at_its_home() {
     run(async {
         let scene = Scene::new(Policy::Full).await;

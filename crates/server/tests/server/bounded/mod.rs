@@ -2,6 +2,7 @@
 
 pub mod backlogs;
 pub mod bad_input;
+pub mod calming;
 pub mod caused_commits;
 pub mod crowded_joins;
 pub mod disk_shares;

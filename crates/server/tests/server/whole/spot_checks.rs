@@ -119,13 +119,66 @@ fn a_home_that_swallows_its_users_removal_is_caught() {
     });
 }
 
+/// When the session first says that it is not live, and when it has a new snapshot.
+async fn told_and_left(session: &mut Session) -> [Duration; 2] {
+    let (began, mut told) = (Instant::now(), None);
+    loop {
+        match timeout(CAUGHT_WITHIN, session.next()).await.unwrap() {
+            Ok(Some(Event::Reachable(false))) => told = told.or(Some(began.elapsed())),
+            Ok(Some(Event::Snapshot(_))) => return [told.unwrap(), began.elapsed()],
+            _ => assert!(began.elapsed() < CAUGHT_WITHIN),
+        }
+    }
+}
+
 #[test]
-fn a_home_that_passes_a_tail_on_at_a_quarter_of_its_speed_is_caught() {
+fn a_home_that_passes_a_tail_on_at_a_quarter_of_its_speed_is_told_of_and_left() {
     run(async {
         let slow = |response| delayed(response, |age, _| age * 3);
         let (scene, _home, _user, _, mut session) = resident_of(slow).await;
         let _load = keep_writing(&scene, ms(200));
-        assert_caught(&mut session).await;
+        let [told, left] = told_and_left(&mut session).await;
+        assert!(told < seconds(41), "{told:?}, {left:?}");
+        assert_eq!((session.is_via_home(), faults(&session)), (false, vec![Fault::Silent]));
+    });
+}
+
+/// K2552.
+#[test]
+fn a_home_that_falls_twenty_seconds_behind_and_catches_up_keeps_its_reader() {
+    run(async {
+        let lag =
+            |age: Duration, _: &[u8]| age.min(seconds(20)).min(seconds(90).saturating_sub(age) / 2);
+        let (scene, home, user, _, _) = resident_of(|response| response).await;
+        home.alter(move |called, it| if called.is_open() { delayed(it, lag) } else { it });
+        let mut session = user.group.resume(&Default::default()).await.unwrap();
+        let _load = keep_writing(&scene, ms(200));
+        let events = read_for(&mut session, seconds(120)).await;
+        let told = events.iter().filter_map(|it| match it {
+            Event::Reachable(is_live) => Some(*is_live),
+            _ => None,
+        });
+        let told = Vec::from_iter(told);
+        assert_eq!((told.first(), told.last()), (Some(&false), Some(&true)));
+        assert_eq!(
+            (reconnects(&events), session.is_via_home(), faults(&session)),
+            (1, true, vec![])
+        );
+    });
+}
+
+#[test]
+fn a_home_that_swallows_messages_and_says_that_they_wait_is_left_as_soon() {
+    run(async {
+        let swallow = |response: Response| {
+            let waiting = |_| Frame::Status(Status::Waiting).to_bytes();
+            let is_held = |frame: &Bytes| Frame::is_status(frame) || stream_of(frame).is_some();
+            response.map(move |it| if is_held(&it) { waiting(it) } else { it }).boxed()
+        };
+        let (scene, _home, _user, _, mut session) = resident_of(swallow).await;
+        let last = scene.say("held back").await;
+        let reached = timeout(seconds(41), reach(&mut session, scene.stream, last)).await;
+        assert!(reached.is_ok() && !session.is_via_home());
     });
 }
 

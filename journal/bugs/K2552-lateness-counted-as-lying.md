@@ -1,0 +1,22 @@
+# K2552: lateness counted as lying
+
+**Fixed.** A design review foresaw it, and two testers showed it. All were models.
+
+**How it showed.** After a burst of writes, or behind a slow front, readers reported honest homes as `Withheld`, and stayed direct for ten minutes.
+
+**Cause.** A tail that was 10 s behind its spot check was a lie, whatever it was doing. And a home called a tail idle while its frames waited for their turns.
+
+**Fix,** in both libraries (`session/owed.rs`, `owed.ts`). A home says `Waiting` on a tail whose frames wait, or that is being backfilled.
+
+| 10 s after a check's answer, the tail | Then |
+|---|---|
+| Has gained nothing in the last 5 s, and was not told to wait | `Withheld`, as before |
+| Has gained nothing in all 10 s, and was told to wait | The reader goes around the home for 30 to 60 s, and reports no lie. |
+| Is gaining | It stays open, and the session says that it is not `Reachable`. The reader goes once it gains nothing for 10 s, or after 60 s. |
+
+So an application is still told within 40 s, and a home that gives nothing is left as soon as before, whatever it says.
+
+**Tests,** in `whole/spot_checks.rs`: `a_home_that_falls_twenty_seconds_behind_and_catches_up_keeps_its_reader`, and `a_home_that_swallows_messages_and_says_that_they_wait_is_left_as_soon`.
+
+**Cost.** A liar that trickles, or says to wait, is no longer named or avoided for ten minutes, since no reader can tell it from a slow home. One that trickles is left up to 50 s later.
+An honest home is still reported if its own trunk brings nothing of a stream for 5 s while it answers checks, since it does not know that it is behind.
