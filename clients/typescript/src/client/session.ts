@@ -600,7 +600,10 @@ export class Follower {
         const channels = stream === directory.group ? [...this.followed.keys()].filter(isChannel) : [];
         for (const ended of [stream, ...channels]) yield () => this.remove(ended);
       } else if (start <= position) yield () => this.deliver(mode, commits, state, start, { stream, position });
+      const listed = this.channelsRoot;
       yield* this.tellChannels();
+      // One that is followed may have been made just now, or made again after a loss.
+      if (listed !== this.channelsRoot && [...reader.follows.channels].some((it) => !this.followed.has(it))) return;
       if (this.bot) await this.followNewChannels(this.bot);
     }
   }
