@@ -7,6 +7,7 @@ import {
   type Group,
   type Hash,
   isChannel,
+  LIMITS,
   type Role,
   renameChannel,
   type Settings,
@@ -39,6 +40,7 @@ export class Actions {
     const moderates = isOpen && wide.role !== "Member";
     offer("new-channel", moderates && (() => this.createChannel(wide)));
     byId("timelines").classList.toggle("moderated", Boolean(wide && wide.role !== "Member"));
+    byId("timelines").classList.toggle("owned", wide?.role === "Owner");
     offer("lockdown", moderates && (() => this.lockDown(!wide.settings.rules.locked)));
     byId("lockdown").textContent = wide?.settings.rules.locked ? "Lift the lockdown" : "Lock this group down";
     const row = shown?.channel;
@@ -59,7 +61,7 @@ export class Actions {
   }
 
   private createChannel({ settings }: Place): void {
-    const [name, isFull] = [nameField(element("input", "")), checkbox(settings.full_since !== null)];
+    const [name, isFull] = [streamNameField(), checkbox(settings.full_since !== null)];
     const parts = [
       "Every member can read a channel.",
       labelled("Name", name),
@@ -71,7 +73,7 @@ export class Actions {
   }
 
   private changeChannel(id: Hash, row: Channel): void {
-    const name = Object.assign(nameField(element("input", "")), { value: row.name });
+    const name = Object.assign(streamNameField(), { value: row.name });
     const isArchived = checkbox(row.is_archived);
     const parts = [labelled("Name", name), labelled("Archived: it can be read, and nobody posts", isArchived)];
     ask("Change this channel", parts, "Save", async () => {
@@ -90,7 +92,7 @@ export class Actions {
   }
 
   private createCircle(): void {
-    const name = nameField(element("input", ""));
+    const name = streamNameField();
     const words = "Only those whom you invite can see a circle, or tell that it exists.";
     ask("New circle", [words, labelled("Name", name)], "Create", async () =>
       this.enter(await this.group.createCircle(name.value.trim())),
@@ -130,6 +132,10 @@ export class Actions {
     const words = ["You will no longer be able to read ", quoted(settings.name), `${circles}. Your messages stay.`];
     ask("Leave?", [element("div", "", ...words)], "Leave", () => this.group.leave(id));
   }
+}
+
+function streamNameField(): HTMLInputElement {
+  return nameField(element("input", ""), LIMITS.streamNameBytes);
 }
 
 function checkbox(checked: boolean): HTMLInputElement {

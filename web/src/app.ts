@@ -1,6 +1,16 @@
 // The way in: from the URL's fragment, or the form, to an open group.
 
-import { type Client, Forked, type Group, type InviteLink, parseLink, Refused, Stopped, Unreachable } from "guildhall";
+import {
+  type Client,
+  Forked,
+  type Group,
+  type InviteLink,
+  LIMITS,
+  parseLink,
+  Refused,
+  Stopped,
+  Unreachable,
+} from "guildhall";
 import { Checks } from "./checks.js";
 import { ask, labelled } from "./dialog.js";
 import { byId, element, ignoreRepeatedClicks, nameField, quoted, short } from "./dom.js";
@@ -19,6 +29,8 @@ import { SCREEN_MESSAGES } from "./timeline.js";
 import { Unread } from "./unread.js";
 
 const VIEW = { mode: "Messages", screen: SCREEN_MESSAGES, newestFirst: true } as const;
+/** An opening that takes longer is told of, long before it fails. */
+const SLOW_MS = 1500;
 const checks = new Checks();
 
 /** Whoever serves the page names the home. A server names itself. */
@@ -48,13 +60,18 @@ async function enter(account: Account, keys: Keys, id: string, link: InviteLink 
     const opening = link ? group.join(link, VIEW) : group.resume(VIEW);
     return opening.finally(() => group.chain && checks.showChain(group.chain, group));
   };
+  const slow = setTimeout(
+    () =>
+      byId("opening").replaceChildren("This group has not answered yet. The page keeps trying.", ...waitingIn(group)),
+    SLOW_MS,
+  );
   try {
     const session = await outlast(open, (error) =>
       showProblem(
         error instanceof Stopped ? error : "this group cannot be reached. The page keeps trying",
         ...waitingIn(group),
       ),
-    );
+    ).finally(() => clearTimeout(slow));
     clearProblem();
     askToKeep();
     kept.name = session.snapshot.streams[0]?.state.settings.name;
@@ -126,7 +143,7 @@ function fail(error: unknown): void {
 
 function welcome(account: Account, keys: Keys, fragment: string): void {
   const invite = byId<HTMLTextAreaElement>("invite");
-  const name = nameField(byId<HTMLInputElement>("name"));
+  const name = nameField(byId<HTMLInputElement>("name"), LIMITS.labelBytes);
   const join = byId<HTMLButtonElement>("join-button");
   byId("welcome").hidden = false;
   byId("public-key").append(publicKeyField());
@@ -161,7 +178,10 @@ function welcome(account: Account, keys: Keys, fragment: string): void {
     const isToGroup = link && (link.pass?.proofs[0]?.stream ?? link.invites[0]?.[0]) === link.group;
     void preview.show(isToGroup && !name.disabled ? link : null);
   };
-  invite.addEventListener("input", fitForm);
+  invite.addEventListener("input", () => {
+    clearProblem();
+    fitForm();
+  });
 
   if (!fragment) return;
   // A bookmark, in a browser that has lost its data.

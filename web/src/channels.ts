@@ -1,26 +1,39 @@
 // The group's channels, each with a button. Opening one follows it.
 
-import { type Channel, type Group, type Hash, listChannels, Refused, type StreamState } from "guildhall";
+import { type Channel, type Group, type Hash, listChannels, type StreamState } from "guildhall";
 import { byId } from "./dom.js";
-import { showProblem } from "./problems.js";
-import { outlast } from "./retry.js";
+import { EMPTY_ROOT, Latest } from "./latest.js";
 import { StreamButton } from "./stream-button.js";
-
-const EMPTY_ROOT = "0".repeat(64);
 
 export class Channels {
   rows: ReadonlyMap<Hash, Channel> = new Map();
   private readonly buttons = new Map<Hash, StreamButton>();
-  /** The list's root as the tail had it when the last listing began, and as it is to be shown. */
-  private listed = EMPTY_ROOT;
-  private wanted = EMPTY_ROOT;
-  private isListing = false;
+  /** Also of those that a loss has taken. */
+  private readonly names = new Map<Hash, string>();
+  private readonly latest: Latest<Hash, ReadonlyMap<Hash, Channel>>;
 
   constructor(
     private readonly group: Group,
     private readonly choose: (channel: Hash) => void,
     private readonly onChange: () => void,
-  ) {}
+  ) {
+    this.latest = new Latest<Hash, ReadonlyMap<Hash, Channel>>(
+      EMPTY_ROOT,
+      () => listChannels(group),
+      (rows) => this.take(rows),
+    );
+  }
+
+  nameOf(channel: Hash): string | undefined {
+    return this.names.get(channel);
+  }
+
+  /** With none, the user is out of the group. */
+  take(rows: ReadonlyMap<Hash, Channel> = new Map()): void {
+    this.rows = rows;
+    for (const [id, { name }] of rows) this.names.set(id, name);
+    this.onChange();
+  }
 
   buttonOf(channel: Hash): StreamButton {
     const button = this.buttons.get(channel) ?? new StreamButton("channel", () => this.choose(channel));
@@ -29,31 +42,16 @@ export class Channels {
   }
 
   /** Takes the group-wide stream's state, and lists them unless they are as they were. */
-  async follow({ tip }: StreamState): Promise<void> {
-    this.wanted = tip.roots.channels;
-    if (this.isListing) return;
-    this.isListing = true;
-    try {
-      while (this.listed !== this.wanted) {
-        const root = this.wanted;
-        this.rows = await outlast(() => listChannels(this.group));
-        this.listed = root;
-        this.draw();
-        this.onChange();
-      }
-    } catch (error) {
-      // The tail tells of a removal.
-      if (!(error instanceof Refused)) showProblem(error);
-    }
-    this.isListing = false;
+  follow({ tip }: StreamState): void {
+    void this.latest.follow(tip.roots.channels);
   }
 
-  /** Those that are followed are drawn with their streams. */
-  draw(): void {
+  draw(selected: Hash, unreadIn: (channel: Hash) => number): void {
     const ordered = [...this.rows].sort(([, one], [, other]) => Number(one.is_archived) - Number(other.is_archived));
     const items = ordered.map(([id, { name, is_archived }]) => {
       const [button, isFollowed] = [this.buttonOf(id), this.group.followed.has(id)];
-      if (!isFollowed) button.draw(name, 0, false);
+      button.draw(name, isFollowed ? unreadIn(id) : 0, id === selected);
+      button.root.title = isFollowed ? "" : "You do not follow this, so it has no unread count. Open it to follow it.";
       button.root.classList.toggle("quiet", is_archived || !isFollowed);
       return button.root;
     });

@@ -52,12 +52,14 @@ export function firstVisible(text: string): string | undefined {
   return /[^\s\p{Cc}\p{M}\p{Default_Ignorable_Code_Point}\u2800]/u.exec(text)?.[0];
 }
 
-/** Has `field` refuse a name that would look blank. */
-export function nameField(field: HTMLInputElement): HTMLInputElement {
+/** Has `field` refuse a name that would look blank, or is too long. */
+export function nameField(field: HTMLInputElement, bytesMax: number): HTMLInputElement {
   field.required = true;
-  field.addEventListener("input", () =>
-    field.setCustomValidity(firstVisible(field.value) ? "" : "Type a name that can be seen."),
-  );
+  field.addEventListener("input", () => {
+    const isLong = new TextEncoder().encode(field.value.trim()).length > bytesMax;
+    const ofLength = isLong ? `Type a shorter name, of at most ${count(bytesMax, "byte")}.` : "";
+    field.setCustomValidity(firstVisible(field.value) ? ofLength : "Type a name that can be seen.");
+  });
   return field;
 }
 

@@ -8,6 +8,7 @@ import {
   type Hash,
   isChannel,
   Refused,
+  type Role,
   type Session,
   type StreamState,
   type StreamView,
@@ -27,6 +28,7 @@ import { People } from "./people.js";
 import { clearProblem } from "./problems.js";
 import { Roster } from "./roster.js";
 import type { RowContext } from "./rows.js";
+import { SeenPurges } from "./seen-purges.js";
 import type { KeptGroup } from "./storage.js";
 import { StreamButton } from "./stream-button.js";
 import { Timeline } from "./timeline.js";
@@ -40,6 +42,8 @@ interface Stream {
   readonly timeline: Timeline;
   readonly roster: Roster;
   readonly button: StreamButton;
+  /** The position after the head, when this page first had the stream. */
+  readonly openedAt: bigint;
   state: StreamState;
 }
 
@@ -53,6 +57,7 @@ export class Hall {
   private readonly channels: Channels;
   private readonly composer: Composer;
   private readonly pending: Pending;
+  private readonly timeouts: Timeouts;
   private readonly unread: Unread;
   private readonly counts = new Map<Hash, number>();
   private lastRead: Commit | undefined;
@@ -80,30 +85,28 @@ export class Hall {
     this.channels = new Channels(
       group,
       (channel) => this.select(channel),
-      () => {
-        for (const id of this.streams.keys()) this.draw(id);
-        this.drawActions();
-      },
+      () => this.takeChannels(),
     );
-    const timeouts = new Timeouts(group, me, this.people, this.notices);
+    this.timeouts = new Timeouts(group, me, this.people, this.notices);
     this.selected = group.id;
     this.context = {
       me,
       checks,
       people: this.people,
+      purges: new SeenPurges(group.id),
       serverOf: (tenure) => group.chain?.tenures[tenure]?.server,
       retract: (commit) => this.pending.retract(commit),
-      timeOut: (user) => void timeouts.offer(user),
+      timeOut: (user) => void this.timeouts.offer(user),
     };
     this.composer = new Composer(me, group.id, (stream, text) => this.send(stream, text));
     this.liveness = new Liveness(checks, () => account.register(client));
-    this.pending = new Pending(me, group, {
+    this.pending = new Pending(me, group, this.context.purges, {
       stream: (id) => {
         const stream = this.streams.get(id);
-        return (
-          stream && { name: this.nameOf(stream), timeline: stream.timeline, slowS: stream.state.settings.rules.slow_s }
-        );
+        return stream && { timeline: stream.timeline, slowS: stream.state.settings.rules.slow_s };
       },
+      nameOf: (id) => this.nameOf(id),
+      hasChannel: (id) => this.channels.rows.has(id),
       setAwaited: (awaited) => this.liveness.setAwaited(awaited),
     });
     const setUnread = (stream: Hash, count: number) => {
@@ -123,7 +126,11 @@ export class Hall {
       this.notices.show("invite", "Part of this invite is no longer good.");
     }
     const offers = new Offers(this.group, this.people);
-    const lost = new LostCommits(this.group, () => this.kept.save());
+    const lost = new LostCommits(
+      this.group,
+      () => this.kept.save(),
+      (user) => this.people.label(user),
+    );
     byId("notice").after(offers.root, lost.root);
     this.group.outbox.onChange(() => lost.draw());
     this.liveness.watch(session);
@@ -147,6 +154,7 @@ export class Hall {
       this.liveness.end();
     }
     this.composer.close();
+    this.channels.take();
     offers.root.remove();
     lost.draw();
     if (lost.hasJoin && !this.isBanned)
@@ -166,16 +174,17 @@ export class Hall {
         checks.showSnapshot(event.snapshot);
         this.tellLoss();
         for (const view of event.snapshot.streams) this.open(view);
-        for (const id of this.streams.keys()) this.draw(id);
+        this.drawAll();
         for (const circle of event.snapshot.disputed)
           this.notices.show(circle, "A circle is left out: a former server showed you another history of it.");
         break;
       case "Commits":
         this.add(event);
         this.draw(event.stream);
-        if (isChannel(this.selected) && event.stream === group.id) this.draw(this.selected);
+        if (this.selected !== group.id && event.stream === group.id) this.draw(this.selected);
         break;
       case "CaughtUp":
+        for (const stream of this.streams.values()) this.settle(stream);
         if (this.caughtUp) break;
         this.caughtUp = true;
         this.showUnread();
@@ -194,6 +203,24 @@ export class Hall {
         break;
       }
     }
+  }
+
+  private takeChannels(): void {
+    this.drawAll();
+    if (isChannel(this.selected)) showChosen();
+    this.drawActions();
+    this.pending.saw([]);
+    // One that a loss had taken is still followed when it is made again, and only a new snapshot has it.
+    if ([...this.group.followed].some((id) => this.channels.rows.has(id) && !this.streams.has(id)))
+      this.liveness.reconnect();
+  }
+
+  private settle({ timeline, state: { head, numbering, tip } }: Stream): void {
+    const end = numbering.position(head.position + 1n);
+    void timeline.settle(end);
+    // It has no row to mark as read, and with no marker what comes next would pass for its past.
+    if (isChannel(head.stream) && end <= timeline.member.floor)
+      this.unread.markRead({ stream: head.stream, position: numbering.position(head.position), header: tip });
   }
 
   private tellLoss(): void {
@@ -215,7 +242,7 @@ export class Hall {
       this.people.holdTo(state.edits);
       if (parting !== null) this.people.refresh();
       this.people.setRow(this.context.me, member);
-      void this.channels.follow(state);
+      this.channels.follow(state);
     }
     if (known?.timeline.member.joined === member.joined) {
       this.setState(known, state);
@@ -238,9 +265,9 @@ export class Hall {
     );
     timeline.root.hidden = id !== this.selected;
     byId("timelines").append(timeline.root);
-    const roster = new Roster(this.group, id, this.people, () => this.drawMembers());
+    const roster = new Roster(this.group, id, this.people, this.context.me, state.edits, () => this.drawMembers());
     const button = known?.button ?? this.addButton(id);
-    this.streams.set(id, { timeline, roster, button, state });
+    this.streams.set(id, { timeline, roster, button, state, openedAt: numbering.position(state.head.position + 1n) });
     if (id === this.selected) this.loadMembers();
     this.drawMembers();
   }
@@ -252,8 +279,8 @@ export class Hall {
     return button;
   }
 
-  private nameOf({ state }: Stream): string {
-    return this.channels.rows.get(state.head.stream)?.name ?? state.settings.name;
+  private nameOf(id: Hash): string | undefined {
+    return isChannel(id) ? this.channels.nameOf(id) : this.streams.get(id)?.state.settings.name;
   }
 
   /** The stream whose roster says who is in `id`. */
@@ -263,7 +290,7 @@ export class Hall {
 
   private loadMembers(): void {
     const stream = this.membersOf(this.selected);
-    void stream?.roster.load(stream.state);
+    stream?.roster.load(stream.state);
   }
 
   private close(id: Hash): void {
@@ -271,7 +298,7 @@ export class Hall {
     if (!stream) return;
     stream.timeline.root.remove();
     this.streams.delete(id);
-    if (isChannel(id)) this.channels.draw();
+    if (isChannel(id)) this.drawAll();
     else {
       stream.button.root.remove();
       this.notices.show(id, "You are no longer in ", quoted(stream.state.settings.name), ".");
@@ -285,7 +312,10 @@ export class Hall {
     stream.state = state;
     if (isRuled) this.drawActions();
     if (isRecounted && stream === this.membersOf(this.selected)) this.drawMembers();
-    if (state.head.stream === this.group.id) void this.channels.follow(state);
+    if (state.head.stream === this.group.id) {
+      this.channels.follow(state);
+      this.followTimeouts();
+    }
     // The group's roster has the names.
     if (state.head.stream === this.group.id || stream === this.membersOf(this.selected)) stream.roster.follow(state);
   }
@@ -309,17 +339,21 @@ export class Hall {
 
   /** A hidden page has no counts, so its title only says that something has come. */
   private drawTitle(hasNews = document.hidden && document.title.startsWith("●")): void {
-    const stream = this.streams.get(this.selected);
-    if (stream) document.title = `${hasNews ? "● " : ""}${inOrder(this.nameOf(stream))} · Guildhall`;
+    const name = this.nameOf(this.selected);
+    if (name !== undefined) document.title = `${hasNews ? "● " : ""}${inOrder(name)} · Guildhall`;
   }
 
   /** Goes to where the user stopped reading the stream on screen. */
   private showUnread(): void {
-    const timeline = this.streams.get(this.selected)?.timeline;
+    const stream = this.streams.get(this.selected);
+    if (!stream) return;
+    const { timeline, openedAt } = stream;
     const next = this.group.markers.find(({ stream }) => this.selected.startsWith(stream))?.next ?? 0n;
-    // Nothing in a channel is news to someone who has never read it.
-    if (isChannel(this.selected) && next === 0n) timeline?.scrollToEnd();
-    else void timeline?.showUnread(next > timeline.member.joined ? next : timeline.member.joined + 1n);
+    if (!isChannel(this.selected))
+      void timeline.showUnread(next > timeline.member.joined ? next : timeline.member.joined + 1n);
+    else if (next > 0n) void timeline.showUnread(next > timeline.member.floor ? next : timeline.member.floor);
+    // A channel's past is no news to someone who has never read it.
+    else void timeline.showUnread(openedAt);
   }
 
   private markRead(last: Commit): void {
@@ -338,7 +372,6 @@ export class Hall {
     this.selected = id;
     this.kept.setOpen(id);
     if (isChannel(id)) this.group.followChannel(id);
-    this.channels.draw();
     // One that ended the session is about every stream.
     if (this.liveness.isFollowing) clearProblem();
     this.composer.show(id);
@@ -346,7 +379,8 @@ export class Hall {
     this.showUnread();
     this.loadMembers();
     this.drawMembers();
-    for (const each of this.streams.keys()) this.draw(each);
+    this.drawAll();
+    showChosen();
   }
 
   private drawMembers(): void {
@@ -356,48 +390,66 @@ export class Hall {
     this.drawActions();
   }
 
+  private roleIn(id: Hash): Role | undefined {
+    const stream = this.membersOf(id);
+    return stream?.roster.roleOf(this.context.me) ?? stream?.timeline.member.role;
+  }
+
+  private followTimeouts(): void {
+    const wide = this.streams.get(this.group.id);
+    if (wide) this.timeouts.follow(wide.state, this.roleIn(this.group.id) !== "Member");
+  }
+
   private drawActions(): void {
     const place = (id: Hash): Place | undefined => {
-      const stream = this.streams.get(id);
-      return (
-        stream && {
-          id,
-          settings: stream.state.settings,
-          role: this.membersOf(id)?.roster.roleOf(this.context.me) ?? stream.timeline.member.role,
-          channel: this.channels.rows.get(id),
-        }
-      );
+      const [stream, role] = [this.streams.get(id), this.roleIn(id)];
+      return stream && role && { id, settings: stream.state.settings, role, channel: this.channels.rows.get(id) };
     };
     this.actions.draw(place(this.group.id), place(this.selected));
+    this.followTimeouts();
+  }
+
+  private unreadIn(id: Hash): number {
+    // The count can be ahead of the tail, whose message is then read at once.
+    const isRead = id === this.selected && this.lastRead?.stream === id && this.streams.get(id)?.timeline.isFollowing;
+    return isRead ? 0 : (this.counts.get(id) ?? 0);
+  }
+
+  private drawAll(): void {
+    this.channels.draw(this.selected, (id) => this.unreadIn(id));
+    for (const id of new Set([...this.streams.keys(), this.selected])) this.draw(id);
   }
 
   /** Draws one stream alone, since a user may be in a thousand busy ones. */
   private draw(id: Hash): void {
-    const stream = this.streams.get(id);
-    if (!stream) return;
-    const { state } = stream;
-    // The count can be ahead of the tail, whose message is then read at once.
-    const isRead = id === this.selected && this.lastRead?.stream === id && stream.timeline.isFollowing;
-    const unread = isRead ? 0 : (this.counts.get(id) ?? 0);
-    stream.button.draw(this.nameOf(stream), unread, id === this.selected);
-    if (id === this.selected) {
-      const [name, { topic }] = [this.nameOf(stream), state.settings];
-      const channel = this.channels.rows.get(id)?.is_archived ? "Archived channel" : "Channel";
-      const kind = id === this.group.id ? "Group" : isChannel(id) ? channel : "Circle";
-      this.drawTitle();
-      byId("title").replaceChildren(quoted(name));
-      byId("topic").replaceChildren(...(topic ? [quoted(topic)] : []));
-      byId("subtitle").replaceChildren(
-        `${kind} of ${count((this.membersOf(id) ?? stream).state.members, "member")}`,
-        ...(topic ? [" · ", quoted(topic)] : []),
-      );
-    }
+    const [stream, members, name] = [this.streams.get(id), this.membersOf(id), this.nameOf(id) ?? ""];
+    stream?.button.draw(name, this.unreadIn(id), id === this.selected);
+    if (id !== this.selected || !members) return;
+    const [topic, row] = [stream?.state.settings.topic, this.channels.rows.get(id)];
+    const channel = row?.is_archived ? "Archived channel" : "Channel";
+    const kind = id === this.group.id ? "Group" : isChannel(id) ? channel : "Circle";
+    const unopened = row ? (this.group.followed.has(id) ? "Opening…" : "Not followed") : "Not in the group's list";
+    this.drawTitle();
+    byId("title").replaceChildren(quoted(name));
+    byId("topic").replaceChildren(...(topic ? [quoted(topic)] : []));
+    byId("subtitle").replaceChildren(
+      this.streams.get(this.group.id)?.state.settings.rules.locked ? "Locked down · " : "",
+      `${kind} of ${count(members.state.members, "member")}`,
+      stream ? "" : ` · ${unopened}`,
+      ...(topic ? [" · ", quoted(topic)] : []),
+    );
   }
 
   private send(id: Hash, text: string): void {
-    const stream = this.streams.get(id);
-    if (!stream) throw new Refused("NoAccess");
+    if (!this.membersOf(id)) throw new Refused("NoAccess");
+    // Another tab may have stopped following it.
+    if (isChannel(id)) this.group.followChannel(id);
     this.liveness.checkHistory();
     this.pending.send(id, text);
   }
+}
+
+/** The list of streams may be longer than the screen. */
+function showChosen(): void {
+  document.querySelector('nav [aria-current="true"]')?.scrollIntoView({ block: "nearest", inline: "nearest" });
 }

@@ -1,6 +1,6 @@
 // The user's own corner of the page, and the dialog behind it.
 
-import type { Group } from "guildhall";
+import { type Group, LIMITS } from "guildhall";
 import { ask, labelled } from "./dialog.js";
 import { avatar, button, byId, element, nameField, quoted, short } from "./dom.js";
 import { type Home, loadKey } from "./keyring.js";
@@ -24,7 +24,7 @@ export function showMe(home: Home, keys: Keys, group?: Group): void {
   byId("me").hidden = false;
   byId("me").onclick = () => {
     if (!group) return keys.open();
-    const field = nameField(Object.assign(element("input", ""), { value: shown.textContent }));
+    const field = nameField(Object.assign(element("input", ""), { value: shown.textContent }), LIMITS.labelBytes);
     const parts = [
       labelled("Your name in this group", field),
       publicKeyField(),

@@ -6,7 +6,9 @@ import {
   type Group,
   type Hash,
   hash,
+  isChannel,
   type Key,
+  type Lost,
   NotMember,
   type Outbox,
   type Outgoing,
@@ -14,12 +16,16 @@ import {
 } from "guildhall";
 import { button, byId, count, element, quoted } from "./dom.js";
 import { explain, explainWait, showProblem } from "./problems.js";
+import type { SeenPurges } from "./seen-purges.js";
 import type { Timeline } from "./timeline.js";
 import { addToOutbox } from "./unstored.js";
 
 export interface Screen {
-  /** Undefined if the user is not in it. */
-  stream(id: Hash): { readonly name: string; readonly timeline: Timeline; readonly slowS: number } | undefined;
+  /** Undefined if the user is not in it, or does not follow it. */
+  stream(id: Hash): { readonly timeline: Timeline; readonly slowS: number } | undefined;
+  nameOf(id: Hash): string | undefined;
+  /** Whether it is one of the group's channels now, followed or not. */
+  hasChannel(id: Hash): boolean;
   /** What some item still waits for, if anything: its receipt, or the tail that is to bring it. */
   setAwaited(awaited: "receipt" | "tail" | null): void;
 }
@@ -28,7 +34,7 @@ interface Row {
   readonly shown: HTMLElement;
   /** The outbox forgets this once it is sent, and the screen the name once the user is out. */
   readonly content: Content | null;
-  readonly streamName: string;
+  streamName: string;
   status: string;
 }
 
@@ -45,6 +51,7 @@ export class Pending {
   constructor(
     private readonly user: Key,
     private readonly group: Group,
+    private readonly purges: SeenPurges,
     private readonly screen: Screen,
   ) {
     this.outbox = group.outbox;
@@ -53,14 +60,24 @@ export class Pending {
       button("link", () => Promise.all(this.failed().map(act)).catch(showProblem), label);
     this.summary.append(
       element("span", ""),
-      forAll("Send all again", ({ id, content }) => content && this.outbox.retry(id)),
+      forAll("Send all again", (item) => item.content && !this.mayBePurged(item) && this.outbox.retry(item.id)),
       forAll("Discard all", ({ id }) => this.outbox.discard(id)),
     );
     byId("outbox").before(this.summary);
   }
 
   private failed(): Outgoing[] {
-    return this.outbox.items().filter(({ failure, isNeedless }) => failure && !isNeedless);
+    return this.outbox.items().filter((item) => item.failure && !this.isNeedless(item));
+  }
+
+  private isNeedless({ isNeedless, failure, authorHash }: Outgoing): boolean {
+    return isNeedless || (failure !== null && this.purges.has(authorHash));
+  }
+
+  /** Whether a loss has taken it from a stream that the user had left or stopped following, so that a purge went unseen. */
+  private mayBePurged({ stream, failure }: Outgoing): boolean {
+    const isLeave = ({ addressed }: Lost) => addressed.stream === stream && addressed.entry.content.kind === "Leave";
+    return failure === "Lost" && (!this.screen.stream(stream) || this.group.lost().some(isLeave));
   }
 
   start(): void {
@@ -123,8 +140,10 @@ export class Pending {
   private isListed(item: Outgoing): boolean {
     const { id, stream, position } = item;
     if (item.failure) this.seen.delete(id);
-    if (position === null) return !this.seen.has(id) && !item.isNeedless;
+    if (position === null) return !this.seen.has(id) && !this.isNeedless(item);
     this.seen.delete(id);
+    // No tail of this tab's is to bring it.
+    if (this.screen.hasChannel(stream) && !this.group.followed.has(stream)) return false;
     return (
       this.rows.has(id) && (!this.isReadable(item) || position >= (this.screen.stream(stream)?.timeline.end ?? 0n))
     );
@@ -132,15 +151,17 @@ export class Pending {
 
   private isReadable({ stream, position }: Outgoing): boolean {
     const floor = this.screen.stream(stream)?.timeline.member.floor;
-    return floor !== undefined && (position ?? floor) >= floor;
+    return floor === undefined ? this.screen.hasChannel(stream) : (position ?? floor) >= floor;
   }
 
   /** Says whether its status has changed. */
   private drawRow(item: Outgoing, hasMetLoss: boolean): boolean {
     const row = this.rows.get(item.id) ?? this.addRow(item);
     const [state, before, after] = this.describe(item, hasMetLoss);
+    row.streamName = this.screen.nameOf(item.stream) ?? row.streamName;
+    const drawn = [state, row.streamName, after].join();
     // Redrawing would take the buttons away from under a click.
-    if (row.status === state + after) return false;
+    if (row.status === drawn) return false;
     const act = (label: string, action: () => Promise<void>) =>
       button("link", () => action().catch(showProblem), label);
     const mayRetry = state === "held" || (state === "failed" && item.content);
@@ -148,7 +169,7 @@ export class Pending {
     if (mayRetry) status.append(act("Send again", () => this.outbox.retry(item.id)));
     if (state !== "waiting" && state !== "saved")
       status.append(act(mayRetry ? "Discard" : "Dismiss", () => this.outbox.discard(item.id)));
-    [row.status, row.shown.className] = [state + after, state];
+    [row.status, row.shown.className] = [drawn, state];
     row.shown.lastElementChild?.replaceWith(status);
     return true;
   }
@@ -160,7 +181,12 @@ export class Pending {
         ? ["Retract: ", quoted(place?.timeline.textAt(content.position)?.slice(0, 80) ?? `#${content.position}`)]
         : [quoted(content?.kind === "Message" ? new TextDecoder().decode(content.body) : "")];
     const shown = element("li", "", element("p", "unsent", ...words), element("small", ""));
-    const row = { shown, content, streamName: place?.name ?? "a circle that you are no longer in", status: "" };
+    const unnamed = isChannel(stream)
+      ? "a channel"
+      : stream === this.group.id
+        ? "the group"
+        : "a circle that you are no longer in";
+    const row = { shown, content, streamName: unnamed, status: "" };
     this.rows.set(id, row);
     byId("outbox").append(shown);
     return row;
@@ -171,6 +197,15 @@ export class Pending {
     const [{ status, failure }, { problem }] = [item, this.outbox];
     const slowS = failure === "SlowMode" && this.screen.stream(item.stream)?.slowS;
     if (slowS) return ["failed", "To ", `: Slow mode is on, so wait ${count(slowS, "second")} after your last post.`];
+    const isShutOut = failure === "NoAccess" || failure === "NotMember";
+    if (isShutOut && isChannel(item.stream) && this.screen.stream(this.group.id))
+      return ["failed", "To ", ": That channel was not there. The server may have lost it."];
+    if (item.content && this.mayBePurged(item))
+      return [
+        "failed",
+        "To ",
+        ": The server has lost this. You had stopped reading there, so it may have been removed, and it is sent again only by itself.",
+      ];
     if (failure) return ["failed", "To ", `: ${explainFailure(failure, item.content !== null, hasMetLoss)}`];
     if (status === "Waiting")
       return problem ? ["held", "To ", `: ${explainWait(problem)}`] : ["waiting", "Sending to ", ""];

@@ -1,6 +1,6 @@
 // What the group's members call themselves.
 
-import { type Commit, type Group, type Key, type Member, Refused } from "guildhall";
+import { type Commit, type Group, type Key, type Member, Refused, type Role } from "guildhall";
 import { avatar, element, firstVisible, initialOf, inOrder, nextTask, quoted, short } from "./dom.js";
 import { showProblem } from "./problems.js";
 import { outlast } from "./retry.js";
@@ -11,6 +11,7 @@ const FORMER_COMMITS = 500;
 export class People {
   /** How often each member has replaced their key. */
   private readonly keyNumbers = new Map<Key, number>();
+  private readonly roles = new Map<Key, Role>();
   private readonly former = new Set<Key>();
   private readonly names = new Map<Key, string>();
   /** Those whose names are known or asked for, since any row can last have changed. */
@@ -53,6 +54,12 @@ export class People {
     return tag;
   }
 
+  /** Keeps the role of `user` on `control`, for the styles that hide what their rank rules out. */
+  ranked(control: HTMLElement, user: Key): HTMLElement {
+    Object.assign(control.dataset, { ranked: user, role: this.roles.get(user) ?? "" });
+    return control;
+  }
+
   private drawTag(tag: HTMLElement): void {
     const { signer = "", number, words = "" } = tag.dataset;
     if (!tag.textContent && (this.keyNumbers.get(signer) ?? 0) > Number(number)) tag.textContent = words;
@@ -89,10 +96,11 @@ export class People {
     this.note(key, row);
   }
 
-  private note(key: Key, { profile, keys }: Member): void {
+  private note(key: Key, { profile, keys, role }: Member): void {
     const known = this.keyNumbers.get(key) ?? keys.number;
     this.former.delete(key);
     this.names.set(key, profile.name);
+    this.roles.set(key, role);
     this.keyNumbers.set(key, Math.max(known, keys.number));
     if (keys.number > known) this.onNewKey(key);
     this.isDrawn = false;
@@ -121,6 +129,7 @@ export class People {
         const names = gone.length > 0 ? await outlast(() => this.recentNames()) : null;
         for (const user of gone) {
           this.former.add(user);
+          this.roles.delete(user);
           this.names.set(user, names?.get(user) ?? "");
         }
         this.isDrawn = false;
@@ -161,6 +170,8 @@ export class People {
       if ((name ?? shown).textContent !== text) (name ?? shown).textContent = text;
     }
     for (const tag of document.querySelectorAll<HTMLElement>("[data-signer]")) this.drawTag(tag);
+    for (const control of document.querySelectorAll<HTMLElement>("[data-ranked]"))
+      this.ranked(control, control.dataset.ranked ?? "");
   }
 
   private nameOf(key: Key): string {

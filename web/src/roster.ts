@@ -1,10 +1,9 @@
 // Who is in one stream. The page skips comings and goings, so it lists them.
 
-import { type Group, type Hash, type Key, Refused, type Role, type StreamState } from "guildhall";
+import type { Group, Hash, Key, Role, StreamState } from "guildhall";
 import { count, element } from "./dom.js";
+import { CROWD_PAUSE_MS, Latest } from "./latest.js";
 import type { People } from "./people.js";
-import { showProblem } from "./problems.js";
-import { outlast } from "./retry.js";
 
 /** One page. In a larger stream, those who are shown are the highest of a sample. */
 const ROWS_MAX = 1000;
@@ -13,41 +12,49 @@ const RANK: Record<Role, number> = { Owner: 0, Moderator: 1, Member: 2 };
 
 export class Roster {
   private roles = new Map<Key, Role>();
-  /** The roster's root as the tail had it when the last listing began, and as it is to be shown. */
-  private listed: Hash | null = null;
-  private wanted: Hash | null = null;
-  private isListing = false;
+  private readonly listing: Latest<Hash | null, Map<Key, Role>>;
+  /** By the stream's `edits`, which a change of role raises and a join does not. */
+  private readonly own: Latest<bigint, Role | undefined>;
 
   constructor(
     private readonly group: Group,
     private readonly stream: Hash,
     private readonly people: People,
-    private readonly onChange: () => void,
-  ) {}
-
-  /** Lists it, unless it is as it was the last time. */
-  async load({ tip }: StreamState): Promise<void> {
-    this.wanted = tip.roots.roster;
-    if (this.isListing) return;
-    this.isListing = true;
-    try {
-      while (this.listed !== this.wanted) {
-        const root: Hash | null = this.wanted;
-        this.roles = await outlast(() => this.list());
-        this.listed = root;
+    me: Key,
+    /** As of the state that the user's own row is from. */
+    edits: bigint,
+    onChange: () => void,
+  ) {
+    this.listing = new Latest<Hash | null, Map<Key, Role>>(
+      null,
+      () => this.list(),
+      (roles) => {
+        const own = roles.get(me) ?? this.roles.get(me);
+        this.roles = own ? roles.set(me, own) : roles;
         for (const [key] of this.shown()) this.people.want(key);
-        this.onChange();
-      }
-    } catch (error) {
-      // The tail tells of a removal.
-      if (!(error instanceof Refused)) showProblem(error);
-    }
-    this.isListing = false;
+        onChange();
+      },
+    );
+    this.own = new Latest(
+      edits,
+      async () => (await group.members(stream, [me])).get(me)?.role,
+      (role) => {
+        if (role) this.roles.set(me, role);
+        onChange();
+      },
+      CROWD_PAUSE_MS,
+    );
   }
 
-  /** Takes the stream's new state. A list that shows everyone is kept current, and a sample is not. */
+  /** Lists it, unless it is as it was the last time. */
+  load({ tip }: StreamState): void {
+    void this.listing.follow(tip.roots.roster);
+  }
+
+  /** Takes the stream's new state. A list that shows everyone is kept current, and of a sample only the user's role. */
   follow(state: StreamState): void {
-    if (state.members <= LISTED_MAX) void this.load(state);
+    if (state.members <= LISTED_MAX) this.load(state);
+    else void this.own.follow(state.edits);
   }
 
   roleOf(user: Key): Role | undefined {

@@ -1,14 +1,16 @@
 // One commit as a row of a timeline.
 
-import type { Commit, Content, Key, Rule, Setting } from "guildhall";
+import { type Commit, type Content, isChannel, type Key, type Rule, type Setting } from "guildhall";
 import type { Checks } from "./checks.js";
 import { button, count, element, inOrder, quoted, span } from "./dom.js";
 import type { People } from "./people.js";
+import type { SeenPurges } from "./seen-purges.js";
 
 export interface RowContext {
   readonly me: Key;
   readonly people: People;
   readonly checks: Checks;
+  readonly purges: SeenPurges;
   serverOf(tenure: number): Key | undefined;
   retract(commit: Commit): void;
   timeOut(user: Key): void;
@@ -39,7 +41,12 @@ export function withheldRow(commit: Commit, purge: bigint): HTMLElement {
 }
 
 export function commitRow(commit: Commit, context: RowContext): HTMLElement {
+  const purge = context.purges.purgeOf(commit);
   if (!commit.entry) return withheldRow(commit, commit.purge);
+  if (purge !== null) {
+    const words = ` This browser saw commit #${purge} remove this message. The server has brought it back.`;
+    return row("withheld", commit, element("p", "", element("strong", "", "Withheld."), words));
+  }
   const { author, content } = commit.entry;
   const { people, checks } = context;
   if (content.kind === "Seal") {
@@ -51,6 +58,9 @@ export function commitRow(commit: Commit, context: RowContext): HTMLElement {
     ];
     return row("seal", commit, element("p", "", element("strong", "", "Handoff."), ...words));
   }
+  // A server cannot tell that a channel is younger than its last restart.
+  if (content.kind === "Jump" && isChannel(commit.stream) && commit.index <= 1n)
+    return row("event", commit, element("p", "", "This channel's numbering begins here"));
   if (content.kind !== "Message")
     return row("event", commit, element("p", "", ...describe(content, people.label(author), context)));
 
@@ -70,7 +80,10 @@ export function commitRow(commit: Commit, context: RowContext): HTMLElement {
   shown.append(
     author === context.me
       ? button("link retract", () => context.retract(commit), "Retract")
-      : button("link time-out", () => context.timeOut(author), "Time out"),
+      : people.ranked(
+          button("link time-out", () => context.timeOut(author), "Time out"),
+          author,
+        ),
   );
   // So that a tap shows the button.
   shown.tabIndex = -1;
@@ -205,7 +218,7 @@ function describeRule({ kind, value }: Rule): string {
   }
 }
 
-function describeSetting(setting: Setting): Words {
+export function describeSetting(setting: Setting): Words {
   switch (setting.kind) {
     case "Name":
       return setting.value ? [" renamed this to ", quoted(setting.value)] : [" changed the name"];

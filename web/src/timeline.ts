@@ -50,6 +50,7 @@ export class Timeline {
   /** Set while the way to the first unread message is being loaded. Nothing counts as read meanwhile. */
   private unreadFrom: bigint | null = null;
   private firstNew: bigint | null = null;
+  private isSettled = false;
 
   constructor(
     readonly member: Placed<Member>,
@@ -115,10 +116,23 @@ export class Timeline {
     if (this.isAtEnd) this.scrollToEnd();
   }
 
+  /** The session has caught up to `end`. It delivers nothing of a stream that is empty, or that it had read before. */
+  async settle(end: bigint): Promise<void> {
+    if (this.isSettled) return;
+    this.isSettled = true;
+    if (this.rows.length > 0 || this.purgesWhileLoading) return;
+    if (end > this.end) this.end = end;
+    if (this.end > this.member.floor) await this.loadOlder(this.end);
+    else this.drawTop();
+    this.scrollToEnd();
+  }
+
   append(delivered: readonly Commit[], end: bigint): void {
     const commits = delivered.filter(({ position }) => position >= this.end);
     if (end > this.end) this.end = end;
     const following = this.isFollowing;
+    // After a jump, a purge in the gap gets no row.
+    this.context.purges.note(delivered);
     const rows = this.rowsOf(commits);
     this.list.append(...rows.map(({ shown }) => shown));
     this.rows.push(...rows);
@@ -143,7 +157,7 @@ export class Timeline {
     this.end = numbering.keptBefore(this.end);
     for (const { commit, shown } of this.rows) if (!survives(commit.position)) shown.remove();
     this.rows = this.rows.filter(({ commit }) => survives(commit.position));
-    // A text whose purge is lost is back, and is read again.
+    // What a lost commit had withheld is read again. Only a text that had expired or was missing then shows.
     const outdated = this.rows.splice(
       0,
       this.rows.findLastIndex(({ purge }) => purge !== null && !survives(purge)) + 1,
@@ -188,6 +202,7 @@ export class Timeline {
       if (reaching) this.reread(row, reaching.position).catch(showProblem);
       const purge = row.shown.className === "message" && purges.find((candidate) => withholds(candidate, row.commit));
       if (!purge) continue;
+      this.context.purges.purgeOf(row.commit);
       const shown = withheldRow(row.commit, purge.position);
       row.shown.replaceWith(shown);
       [row.shown, row.purge] = [shown, purge.position];
@@ -214,6 +229,7 @@ export class Timeline {
     // A loss has had the rows read anew.
     if (this.purgesWhileLoading !== purges) return;
     const belowPx = this.root.scrollHeight - this.root.scrollTop;
+    this.context.purges.note(commits ?? []);
     const rows = this.rowsOf(commits ?? []);
     this.list.prepend(...rows.map(({ shown }) => shown));
     this.rows.unshift(...rows);

@@ -1,7 +1,7 @@
 // The user's groups with what is unread in each, by the library's inbox. That holds a tail for each group, so it runs
 // only while the page is in view. The groups that it leaves out are asked in turn whether they have had a loss.
 
-import type { Client, Commit, Group, Hash, Inbox } from "guildhall";
+import type { Client, Group, Hash, Inbox } from "guildhall";
 import { badge, element, quoted } from "./dom.js";
 import { KeptGroup, loadGroups, type StoredGroup } from "./storage.js";
 import { lastTold } from "./told-losses.js";
@@ -96,7 +96,7 @@ export class Unread {
       link.after(element("small", "loss", " has gone on from a copy"));
   }
 
-  markRead(commit: Commit): void {
+  markRead(commit: Parameters<Inbox["markRead"]>[1]): void {
     if (this.shown) this.inbox?.markRead(this.shown.group.id, commit);
   }
 

@@ -21,5 +21,16 @@ test("the page is not blank while no server answers", async (context) => {
   assert.ok(await page.locator("#opening").isHidden());
   await page.route("**/v1/client", () => {});
   await page.reload();
-  await sees(page, "#opening");
+  await sees(page, "#opening", "has not answered yet");
+});
+
+test("a bad link's error goes once another is pasted", async (context) => {
+  const [link, page] = [await cluster.found("Pasted"), await newcomer(context)];
+  await page.goto(new URL(cluster.web).origin);
+  await page.getByLabel("Invite link").fill("guildhall:nonsense");
+  await page.getByLabel("Your name").fill("Wren");
+  await page.getByRole("button", { name: "Join" }).click();
+  await sees(page, "#problem p");
+  await page.getByLabel("Invite link").fill(link);
+  assert.equal(await page.locator("#problem").textContent(), "");
 });

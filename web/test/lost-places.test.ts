@@ -50,9 +50,12 @@ test("one loss meets four pages", { concurrency: true }, async (context) => {
       await press(page, "Send again");
       await say(page, "here again");
     }),
-    context.test("a message whose purge was lost is shown again", async () => {
-      await sees(reader, ".text", "back again");
-      assert.doesNotMatch(await reader.locator(".timeline").innerText(), /provably removed/);
+    context.test("a message whose purge was lost stays withheld, also after a reload", async () => {
+      for (let visits = 0; visits < 2; visits++) {
+        await sees(reader, ".withheld", "has brought it back");
+        assert.doesNotMatch(await reader.locator(".timeline").innerText(), /provably removed|back again/);
+        await reader.reload();
+      }
     }),
     context.test("a lost circle is named, and a message that was lost with its retraction is not", async () => {
       await sees(writer, "#lost", /1 commit of yours: the circle .?Plans/);

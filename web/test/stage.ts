@@ -43,9 +43,13 @@ export async function join(page: Page, link: string, name: string | null = "Wren
   await page.getByRole("button", { name: "Join" }).click();
 }
 
-export async function say(page: Page, text: string): Promise<void> {
+export async function type(page: Page, text: string): Promise<void> {
   await page.getByLabel("Message").fill(text);
   await page.getByLabel("Message").press("Enter");
+}
+
+export async function say(page: Page, text: string): Promise<void> {
+  await type(page, text);
   await sees(page, ".text", text);
   assert.equal(await page.getByLabel("Message").inputValue(), "");
 }
