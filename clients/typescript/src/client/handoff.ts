@@ -15,7 +15,7 @@ import { onceFinished, SERVERS_WAIT_MS, seeThrough, untilServed } from "./parcel
 import { isAboutTime } from "./requester.js";
 import type { GroupParts } from "./session.js";
 import { soleCall } from "./sole-call.js";
-import { never, race } from "./timing.js";
+import { never, race, within } from "./timing.js";
 
 const OUTCOMES: Record<HandoffOutcome["kind"], string> = {
   Declined: "the target server declined the group",
@@ -63,15 +63,17 @@ export async function handOff(
     tenure = await new Order(parts, await chainToExtend(parts, chain), target).carryOut(terms);
   }
   parts.directory.expect(0, [target]);
-  try {
-    await untilServed(parts, tenure.number, target);
-    return tenure;
-  } catch (error) {
-    throw isThere || error instanceof Forked ? error : new PartlyDone(error as Error);
-  } finally {
-    // The record cannot be taken back, whether or not its server has answered.
-    await endorse(parts, homes);
-  }
+  const failure = untilServed(parts, tenure.number, target).then(
+    () => false as const,
+    (error: Error) => error,
+  );
+  // The record cannot be taken back, whether or not its server answers. Telling of it must not lengthen a wait in vain.
+  const isLate = (await within(failure, parts.user.timeLimitMs - SERVERS_WAIT_MS, never())) === null;
+  const [error] = await Promise.all([failure, endorse(parts, homes)]);
+  if (error) throw isThere || error instanceof Forked ? error : new PartlyDone(error);
+  // Only now is the new server's card known.
+  if (isLate) await endorse(parts, homes);
+  return tenure;
 }
 
 /** Refused if the authority, which is at `hint`, is handing the group to another. */

@@ -39,7 +39,7 @@ export async function untilServed(parts: GroupParts, tenure: number, target: Nam
     if (!hasBegun) await seeThrough(parts, tenure, target, signal);
   };
   const ways = (signal: AbortSignal) => [probe(signal), carried(signal).then(() => probe(signal))];
-  await onceFinished(parts, target, () => race(ways, Infinity, never()));
+  await race(ways, Infinity, never());
 }
 
 /** Returns once `target` has begun `tenure`, and carries what that takes. */

@@ -1,7 +1,7 @@
 //! What an inbox counts in channels.
 
-use guildhall_client::{Group, Inbox};
-use guildhall_protocol::{Policy, StreamId};
+use guildhall_client::{Group, Inbox, Options, View};
+use guildhall_protocol::{Keyring, Policy, StreamId};
 
 use crate::harness::*;
 
@@ -66,15 +66,17 @@ fn a_users_own_message_is_not_unread_on_the_only_device_that_follows_its_channel
     run(async {
         let scene = Scene::new(Policy::Full).await;
         let (channel, home) = (scene.channel(Policy::Full).await, scene.home("home").await);
-        let phone = scene.resident(&home).await;
-        scene.join(&phone).await;
-        phone.group.client().deposit_groups(std::slice::from_ref(&phone.group)).await.unwrap();
-        let laptop = phone.group.client().invited(&scene.link);
+        let options = Options { home: Some(home.hint()), ..Options::default() };
+        let device = scene.device(&key_of("eve"), options);
+        let client = device.group.client().with_keys(Keyring::generate([1; 16]));
+        client.register("eve").await.unwrap();
+        let [phone, laptop] = [(); 2].map(|()| client.invited(&scene.link));
+        phone.join(&scene.link, &View::default()).await.unwrap();
         laptop.follow(channel).unwrap();
-        let (here, there) = (inbox(&phone.group), inbox(&laptop));
+        let (here, there) = (inbox(&phone), inbox(&laptop));
         count(&here, channel).await;
         scene.post(channel, "another's").await;
-        phone.group.send_text(channel, "own").await.unwrap();
+        phone.send_text(channel, "own").await.unwrap();
         sleep(seconds(120)).await;
         assert_eq!(count(&there, channel).await, Some(1));
     });
