@@ -89,7 +89,7 @@ export class PinnedTransport implements Transport {
     stream.once("close", () => {
       call.signal.removeEventListener("abort", abort);
       over.abort();
-      if (connection.calls === 0) session.unref();
+      if (connection.calls === 0 && !session.closed) session.unref();
       if (!ended) probe(connection, session);
     });
     stream.once("response", (headers) => {
@@ -107,6 +107,11 @@ export class PinnedTransport implements Transport {
         yield chunk;
       }
     } catch (error) {
+      // Node destroys the streams of a connection that the server has closed, also those whose answers have come whole.
+      if (status === 200 && stream.rstCode === http2.constants.NGHTTP2_NO_ERROR && !call.signal.aborted) {
+        for (let chunk = stream.read(); chunk !== null; chunk = stream.read()) yield chunk;
+        return;
+      }
       const isRefused = !status && stream.rstCode === http2.constants.NGHTTP2_REFUSED_STREAM;
       throw isRefused ? new Unsent("the server refused the call") : error;
     }
