@@ -105,7 +105,7 @@ impl LocalTenure {
         let claims = vec![admission.claim((self.id.group, self.id.group.stream(), user))];
         let is_signed = self.replica().signatures.all_hold(self.id.group, claims).await;
         let wide = cut.group.group_wide().filter(|_| is_signed).ok_or(Refusal::InviteInvalid);
-        let preview = wide.and_then(|it| it.preview((user, admission), cut.time));
+        let preview = wide.and_then(|_| cut.group.preview((user, admission), cut.time));
         let preview = preview.map_err(|refusal| cut.refuse(request, refusal))?;
         let invite = wide.ok().and_then(|it| it.state().live_invite(&admission.invite, cut.time));
         let mut lasts = invite.map(|it| it.expires).into_iter().chain(admission.pass);

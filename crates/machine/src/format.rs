@@ -130,6 +130,8 @@ pub(crate) enum Rule {
     HeirsWait,
     /// A vault lists no groups for its home to tell, and a relisting says which gap is left.
     KeyLogs,
+    /// A pass that is used in one stream is spent in its others.
+    PassesSpentTogether,
     /// Ticks after a hold begin later than all that is known, whatever the time. A witness ranks runs by that.
     BeginningsRise,
     /// A loss lists no name in use for being all that a hole has left of a range.
@@ -161,6 +163,7 @@ impl Rule {
             KeyLogs => 6,
             BeginningsRise | HolesTakeNoNames => 7,
             LinksStopTogether | UsesEndWithStays => 6,
+            PassesSpentTogether => 7,
         }
     }
 }

@@ -66,6 +66,7 @@ mod owing;
 mod owner_key;
 mod panics;
 mod parallel;
+mod passes;
 #[cfg(feature = "planted")]
 pub mod planted;
 mod purge_checks;

@@ -7,11 +7,21 @@
 
 use std::sync::Arc;
 
-use guildhall_protocol::{Addressed, Content, PublicKey, Refusal, Tag, Time, hash};
+use guildhall_protocol::{
+    Addressed, Admission, Content, Meter, Preview, PublicKey, Refusal, StreamId, Tag, Time, hash,
+};
 
 use crate::format::Rules;
 use crate::ties::Link;
 use crate::{Group, Refused, Write, Written};
+
+/// A stream, an invite to it, and who would enter by that.
+type Door<'a> = (StreamId, &'a PublicKey, PublicKey);
+
+fn door_of(Addressed { stream, entry }: &Addressed) -> Option<Door<'_>> {
+    let Content::Join { invite, .. } = &entry.content else { return None };
+    Some((*stream, invite, entry.author))
+}
 
 /// A join by a live invite of limited uses.
 struct LimitedJoin {
@@ -27,14 +37,13 @@ struct LimitedJoin {
 pub(crate) struct Joins(Vec<(usize, PublicKey, Option<LimitedJoin>)>);
 
 impl Group {
-    fn limited_join(&self, sent: &Addressed, time: Time) -> Option<LimitedJoin> {
-        let Content::Join { invite: key, .. } = &sent.entry.content else { return None };
-        let (state, user) = (self.streams.get(&sent.stream)?.state(), sent.entry.author);
+    fn limited_join(&self, (stream, key, user): Door<'_>, time: Time) -> Option<LimitedJoin> {
+        let state = self.streams.get(&stream)?.state();
         let uses = state.invites.get(key)?.uses?;
         let invite = state.live_invite(key, time)?;
         // A key that is published again is another invite.
         let position = state.invite_position(key);
-        let account = PublicKey(hash(Tag::Server, &("uses", sent.stream, key, position)).0);
+        let account = PublicKey(hash(Tag::Server, &("uses", stream, key, position)).0);
         let entry = hash(Tag::Server, &("use", account, user));
         let refusal = Refusal::InviteInvalid;
         Some(LimitedJoin {
@@ -46,8 +55,8 @@ impl Group {
     }
 
     fn uncounted_join(&self, sent: &Addressed, time: Time) -> Option<LimitedJoin> {
-        let join = self.limited_join(sent, time).filter(|join| join.is_member || join.is_banned);
-        join.filter(|_| !self.is_tied(sent))
+        let join = self.limited_join(door_of(sent)?, time);
+        join.filter(|join| (join.is_member || join.is_banned) && !self.is_tied(sent))
     }
 
     /// Whether these could add a refusal that lasts as long as an invite.
@@ -57,12 +66,32 @@ impl Group {
 
     /// Whether this is a newcomer's join by an invite whose last uses were spent in other streams.
     pub(crate) fn is_spent(&self, sent: &Addressed, time: Time, rules: Rules) -> bool {
-        self.limited_join(sent, time).is_some_and(|join| {
-            let is_shut = |link: Link| link.is_shut_to(sent.entry.author, self, rules);
+        door_of(sent).is_some_and(|door| self.is_used_up(door, time, rules))
+    }
+
+    fn is_used_up(&self, door @ (stream, key, user): Door<'_>, time: Time, rules: Rules) -> bool {
+        self.limited_join(door, time).is_some_and(|join| {
+            let is_shut = |link: Link| link.is_shut_to(user, self, rules);
             !join.is_member
                 && (self.tenure.refusals.count(&join.row.account) >= join.uses
-                    || self.link_of(sent).is_some_and(is_shut))
+                    || self.link_with(&stream, key).is_some_and(is_shut))
         })
+    }
+
+    /// What a visitor's admission, whose signature holds, shows of the group, or why it would not let them in.
+    pub fn preview(&self, visitor: (PublicKey, Admission), time: Time) -> Result<Preview, Refusal> {
+        let (stream, (user, admission)) = (self.id().group.stream(), visitor);
+        let is_spent = self.is_used_up((stream, &admission.invite, user), time, Rules::PRESENT);
+        let wide = self.group_wide().filter(|_| !is_spent).ok_or(Refusal::InviteInvalid)?;
+        self.pass_part(stream, visitor).map_or(Ok(()), |it| it.check(self))?;
+        let (preview, state) = (wide.preview(visitor, time)?, wide.state());
+        let most = state.invites.get(&admission.invite).and_then(|it| it.gate.per_minute);
+        match state.meters.rows().get(&Meter::Joins(admission.invite)).zip(most) {
+            Some((&(end, used), most)) if time < end && used >= most && !self.has_member(&user) => {
+                Err(Refusal::InviteBusy(end - time))
+            }
+            _ => Ok(preview),
+        }
     }
 }
 

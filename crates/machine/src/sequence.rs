@@ -26,6 +26,7 @@ use super::finality::{Finality, Sender};
 use super::format::{Rule, Rules};
 use super::group::RosterChange;
 use super::links::Joins;
+use super::passes::Passes;
 use super::refusals::Refused;
 use super::{Changes, Group, Known, Outcome, TenureId, View, Write, Written};
 use crate::charges::slot_bytes;
@@ -102,6 +103,7 @@ impl View {
         let homes = NamedHomes::of(&sequencer, &writes, contact)?;
         let records = sequencer.group.tenure.chain.records().len();
         let joins = Joins::of(sequencer.group, &writes, sequencer.time);
+        let passes = Passes::of(sequencer.group, &writes);
         let bytes = sequencer.group.fed_bytes(&writes);
         let for_homes = crate::untold_joins::for_homes(id.group, &writes);
         let mut writes = writes.into_iter();
@@ -112,6 +114,9 @@ impl View {
         }
         if sequencer.rules.has(Rule::LinksSpentTogether) {
             joins.spend(sequencer.group, &written, sequencer.time);
+        }
+        if sequencer.rules.has(Rule::PassesSpentTogether) {
+            passes.spend(sequencer.group, &written);
         }
         homes.commit(&mut sequencer, &written);
         if sequencer.group.tenure.chain.records().len() > records {
@@ -506,6 +511,9 @@ impl Sequencer<'_> {
         {
             return Err(Refusal::InviteInvalid);
         }
+        let pass = self.group.pass_part_of(&write.addressed);
+        let pass = pass.filter(|_| self.rules.has(Rule::PassesSpentTogether));
+        pass.map_or(Ok(()), |it| it.check(self.group))?;
         if self.rules.has(Rule::PurgesAreChecked) {
             self.group.check_allowance(&write, self.time)?;
             self.group.check_purge(&write, self.rules)?;
@@ -564,6 +572,9 @@ impl Sequencer<'_> {
             self.group.forget_past();
         }
         self.keep_marks(marks);
+        if let Some(pass) = pass {
+            pass.note_use(self.group);
+        }
         self.note_run();
         if let Some(change) = change_of_link.flatten() {
             self.group.change_link(change, self.rules);

@@ -7,7 +7,8 @@
 use std::sync::Arc;
 
 use guildhall_protocol::{
-    Addressed, Content, Hash, Invite, InviteTag, PublicKey, State, Tag, Time, hash, invite_tag,
+    Addressed, Content, Hash, Invite, InviteTag, PublicKey, State, StreamId, Tag, Time, hash,
+    invite_tag,
 };
 
 use crate::refusals::OF_LINK;
@@ -39,8 +40,8 @@ impl First {
     }
 }
 
-fn later(maker: PublicKey, sent: &Addressed, key: &PublicKey) -> Hash {
-    hash(Tag::Server, &("later", maker, sent.stream, key))
+fn later(maker: PublicKey, stream: StreamId, key: &PublicKey) -> Hash {
+    hash(Tag::Server, &("later", maker, stream, key))
 }
 
 impl Group {
@@ -62,11 +63,21 @@ impl Group {
         Some((invite.origin?.maker, key, invite))
     }
 
+    /// Names the link of the invite `key`, if that has other invites too.
+    pub(crate) fn link_to_several(&self, stream: StreamId, key: &PublicKey) -> Option<PublicKey> {
+        let Invite { origin, expires, .. } = self.streams.get(&stream)?.state().invites.get(key)?;
+        let (maker, refusals) = (origin?.maker, &self.tenure.refusals);
+        let own = First { maker, tag: invite_tag(key), expires }.account();
+        let link =
+            refusals.rows().get(&(expires, later(maker, stream, key))).map_or(own, |it| it.1);
+        (refusals.count(&link) > 0).then_some(link)
+    }
+
     /// Whether this is a newcomer's join of a circle, by a link whose first invite is paused, revoked or dead.
     pub(crate) fn is_stopped(&self, sent: &Addressed, time: Time) -> bool {
         let is_stopped = |(maker, key, Invite { expires, .. })| {
             let rows = self.tenure.refusals.rows();
-            let (_, account) = rows.get(&(expires, later(maker, sent, key)))?;
+            let (_, account) = rows.get(&(expires, later(maker, sent.stream, key)))?;
             let first = First { maker, tag: *account.0.first_chunk()?, expires };
             let is_open = match self.find_first(first).next() {
                 Some((state, it)) => {
@@ -88,14 +99,16 @@ impl Group {
         match sent.entry.content {
             Content::Invite { key, terms } if sent.stream != self.id().group.stream() => {
                 let (maker, expires) = (sent.entry.author, terms.expires);
-                let (first, row) =
-                    (First { maker, tag: sent.entry.tie()?, expires }, later(maker, sent, &key));
+                let (first, row) = (
+                    First { maker, tag: sent.entry.tie()?, expires },
+                    later(maker, sent.stream, &key),
+                );
                 let kept = self.find_first(first).next().map(|_| first.row(row));
                 Some(FirstChange { ended: Some((expires, row)), kept })
             }
             Content::Revoke { key } => {
                 let invite = self.streams.get(&sent.stream)?.state().invites.get(&key)?;
-                let row = later(invite.origin?.maker, sent, &key);
+                let row = later(invite.origin?.maker, sent.stream, &key);
                 Some(FirstChange { ended: Some((invite.expires, row)), kept: None })
             }
             Content::Join { .. } => {

@@ -101,7 +101,7 @@ impl Group {
         self.link_with(stream, invite)
     }
 
-    fn link_with(&self, stream: &StreamId, invite: &PublicKey) -> Option<Link> {
+    pub(crate) fn link_with(&self, stream: &StreamId, invite: &PublicKey) -> Option<Link> {
         let (maker, expires, _) = self.limited_invite(stream, invite)?;
         [tie, loose_tie]
             .into_iter()

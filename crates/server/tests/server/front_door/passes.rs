@@ -1,7 +1,7 @@
 //! A pass admits one key, once, until its deadline.
 
 use guildhall_protocol::limits::PASS_S_MAX;
-use guildhall_protocol::{Pass, Policy, Time};
+use guildhall_protocol::{Pass, Policy, Rule, Time};
 
 use super::*;
 
@@ -99,6 +99,73 @@ fn a_pass_covers_its_links_circles_and_ends_with_the_link() {
         scene.owner.revoke(scene.stream, link.doors()[0].1).await.unwrap();
         assert_eq!(enter(&ben, &bens).await, refused(Refusal::InviteInvalid));
         scene.owner.audit(circle, 1, |_| {}).await.unwrap();
+    });
+}
+
+/// The part of `link` that is for `stream`.
+fn part(link: &InviteLink, stream: guildhall_protocol::StreamId) -> InviteLink {
+    let mut part = link.clone();
+    part.pass.as_mut().unwrap().proofs.retain(|it| it.stream == stream);
+    part
+}
+
+#[test]
+fn a_pass_that_let_a_member_into_a_circle_does_not_bring_them_back_to_the_group() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (circle, ada, ben) =
+            (scene.circle(&[]).await, scene.member().await, scene.member().await);
+        scene.owner.write(scene.stream, Rule::Previewed(true).into()).await.unwrap();
+        let link = scene.owner.invite(&[scene.stream, circle], HOUR, None).await.unwrap();
+        let until = scene.owner.time().await.unwrap() + 3000;
+        let [adas, bens] = [&ada, &ben].map(|it| link.pass_for(it.id, until).unwrap());
+        enter(&ada, &adas).await.unwrap();
+        enter(&ben, &part(&bens, circle)).await.unwrap();
+        for user in [&ada, &ben] {
+            user.group.send_text(circle, "in").await.unwrap();
+            scene.owner.kick(scene.stream, user.id).await.unwrap();
+        }
+        let _last = scene
+            .through_restarts_and_copies(async |after| {
+                for (user, pass) in [(&ada, &adas), (&ben, &bens)] {
+                    assert_eq!(enter(user, pass).await, refused(Refusal::PassInvalid), "{after}");
+                    let preview = user.group.client().preview(pass).await.map(drop);
+                    assert_eq!(preview, refused(Refusal::PassInvalid), "{after}");
+                }
+            })
+            .await;
+        enter(&ada, &link.pass_for(ada.id, until + 1).unwrap()).await.unwrap();
+        ada.group.send_text(circle, "by a new pass").await.unwrap();
+    });
+}
+
+#[test]
+fn a_pass_enters_its_circles_during_one_stay_and_none_that_it_found_its_user_in() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let ada = scene.member().await;
+        let (old, new) = (scene.circle(&[&ada]).await, scene.circle(&[]).await);
+        let link = scene.owner.invite(&[scene.stream, old, new], HOUR, None).await.unwrap();
+        let until = scene.owner.time().await.unwrap() + 3000;
+        let is_in = async |user: &User, circle| {
+            scene.owner.member(circle, user.id).await.unwrap().is_some()
+        };
+
+        let adas = link.pass_for(ada.id, until).unwrap();
+        enter(&ada, &adas).await.unwrap();
+        scene.owner.kick(old, ada.id).await.unwrap();
+        enter(&ada, &adas).await.unwrap();
+        assert_eq!([is_in(&ada, old).await, is_in(&ada, new).await], [false, true]);
+
+        let ben = scene.user();
+        let bens = link.pass_for(ben.id, until).unwrap();
+        enter(&ben, &part(&bens, scene.stream)).await.unwrap();
+        enter(&ben, &part(&bens, new)).await.unwrap();
+        assert!(is_in(&ben, new).await);
+        scene.owner.kick(scene.stream, ben.id).await.unwrap();
+        enter(&ben, &scene.link).await.unwrap();
+        enter(&ben, &bens).await.unwrap();
+        assert_eq!([is_in(&ben, old).await, is_in(&ben, new).await], [false, false]);
     });
 }
 

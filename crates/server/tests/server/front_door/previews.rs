@@ -80,6 +80,29 @@ fn a_preview_is_refused_as_a_join_would_be_and_holds_no_other_setting() {
 }
 
 #[test]
+fn a_link_that_is_used_up_in_a_circle_or_over_its_rate_shows_nothing() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (circle, member) = (scene.circle(&[]).await, scene.member().await);
+        scene.owner.write(scene.stream, Rule::Previewed(true).into()).await.unwrap();
+        let link = scene.owner.invite(&[scene.stream, circle], HOUR, Some(1)).await.unwrap();
+        let visitor = scene.user();
+        assert_eq!(shown(&visitor, &link).await, guild("", 2));
+        enter(&member, &link).await.unwrap();
+        assert_eq!(shown(&visitor, &link).await, refused(Refusal::InviteInvalid));
+
+        scene.owner.rate_invite(scene.stream, scene.link.doors()[0].1, Some(1)).await.unwrap();
+        assert_eq!(shown(&visitor, &scene.link).await, guild("", 2));
+        scene.member().await;
+        let busy = shown(&visitor, &scene.link).await;
+        assert!(matches!(busy, Err(Error::Refused(Refusal::InviteBusy(1..=60)))), "{busy:?}");
+        assert_eq!(shown(&member, &scene.link).await, guild("", 3));
+        sleep(seconds(61)).await;
+        assert_eq!(shown(&visitor, &scene.link).await, guild("", 3));
+    });
+}
+
+#[test]
 fn a_blocked_group_shows_nothing() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
