@@ -155,11 +155,14 @@ impl Inquiry {
     }
 }
 
+/// Names each log's last restart.
+pub type Restarts = Vec<Option<guildhall_protocol::Salt>>;
+
 /// How far this replica has got with recording its start with the server's witness.
 #[derive(Default)]
 pub struct Start {
     /// The last that the witness has recorded a run after.
-    pub recorded: watch::Sender<Option<crate::starts::Restarts>>,
+    pub recorded: watch::Sender<Option<Restarts>>,
     /// A request waits for later ones.
     pub is_awaited: tokio::sync::Notify,
     /// The witnesses whose last answer was awaited in vain.

@@ -15,10 +15,8 @@ use guildhall_replica::{Answer, Shard, spread_alarm};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::Authority;
+use crate::authority::Restarts;
 use crate::rollback::WITNESS_WAIT;
-
-/// Names each log's last restart.
-pub type Restarts = Vec<Option<Salt>>;
 
 fn last_restart(shard: &Shard) -> Option<Salt> {
     shard.view().restart.as_ref().map(|it| it.salt)

@@ -28,6 +28,8 @@ const WIRE_VERSION: u8 = 6;
 const VERSION: u8 = 6;
 /// A manifest has no limit, and comes in frames of this size. An empty one ends it.
 pub const PIECE_BYTES: usize = 1 << 20;
+/// The tag, in an acknowledgement's letter, of the numbers of the replicas that look for a leader.
+pub const STRANDED: u16 = 1;
 /// Far more than any log reaches, and far enough from overflow.
 const COUNTER_MAX: u64 = 1 << 60;
 

@@ -8,9 +8,7 @@ use tokio::time::Instant;
 use crate::membership::{Extensions, REPLICAS_MAX};
 use crate::replica::Replica;
 use crate::timing::ASK_AGAIN_AFTER;
-
-/// The tag, in an acknowledgement's letter, of the numbers of the replicas that look for a leader.
-const STRANDED: u16 = 1;
+use crate::wire::STRANDED;
 
 /// Waits until this leader's first `count` entries are in as many zones as a commit needs.
 pub async fn until_spread(replica: &Replica, count: u64) {
@@ -44,13 +42,4 @@ pub fn seekers(replica: &Replica) -> Extensions {
     };
     let seekers = Vec::from_iter((0..REPLICAS_MAX as u8).filter(seeks));
     Extensions::from_iter((!seekers.is_empty()).then_some((STRANDED, seekers)))
-}
-
-/// Takes in a letter's `extensions`.
-pub fn hear(replica: &Replica, extensions: &Extensions) {
-    for &seeker in extensions.get(&STRANDED).into_iter().flatten() {
-        if let Some(follower) = replica.state.lock().followers.get_mut(usize::from(seeker)) {
-            follower.stranded_at = Some(Instant::now());
-        }
-    }
 }

@@ -13,7 +13,7 @@ use crate::history::{History, Lineage};
 use crate::replica::Replica;
 use crate::strangers::{Difference, Sender, Strangers};
 use crate::timing::SHORT_CALL;
-use crate::wire::{Answer, Letter, PIECE_BYTES, Request};
+use crate::wire::{Answer, Letter, PIECE_BYTES, Request, STRANDED};
 
 const ANSWER_BYTES_MAX: usize = 64 << 10;
 
@@ -72,7 +72,11 @@ impl Replica {
         self.losses.find(letter.loss_term);
         self.restarts.find(letter.restart_term);
         self.wal.hear(letter.watermarks);
-        crate::zones::hear(self, &letter.extensions);
+        for &seeker in letter.extensions.get(&STRANDED).into_iter().flatten() {
+            if let Some(follower) = self.state.lock().followers.get_mut(usize::from(seeker)) {
+                follower.stranded_at = Some(Instant::now());
+            }
+        }
         Ok(letter.body)
     }
 
