@@ -1,10 +1,15 @@
-# K2352: Node's calls fail as a connection is renewed
+# K2352: Node's calls failed as a connection was renewed
 
-**Fixed in part.** Found by the case `league/8`, which registers accounts 32 at a time over one `PinnedTransport`, at a home of one replica. Nothing is lost.
+**Fixed.** Found by the case `league/8`, which registers accounts 32 at a time over one `PinnedTransport`. Nothing was lost.
 
-A server ends a user's connection after a burst of calls, to free its tables. Calls that met that ended with `REFUSED_STREAM`, and `register` threw `Unreachable` after about 500 accounts. The transport now repeats those.
+A server ends a user's connection after a burst of calls, to free its tables. Calls met that in three ways, which printing each failed stream's state showed.
 
-The case still fails, in three runs of three, after 5,400 to 7,300 accounts in the two that were counted. One of those had made 165 connections. Some calls end with "Premature close", and the rest get no answer in their 20 s, while the server is healthy. Node warns of listeners that wait for a socket to connect, so the calls may have been given to a connection whose socket had closed. That was not traced.
-0.6.0 made 8,400 accounts with no error, in one run that was then stopped.
+| Symptom | Cause | Fix |
+|---|---|---|
+| `REFUSED_STREAM` | The call came after the server's last stream. | It is made again. |
+| "Premature close" | The answer had come whole. Node destroys a closed connection's streams, and its iterator then drops what they hold. | The rest is read from the stream's buffer. |
+| No answer in 20 s | After the server's `GOAWAY`, Node 20 sometimes writes no more, with frames in its queue. The server waited for those bodies. Why Node stops was not traced. | A call that has heard nothing 3 s after a `GOAWAY` is made again. |
 
-It is a race on real sockets, so it has no expected failure.
+Four of six runs with only some of these fixes failed, after 4,500 to 38,000 accounts. Afterwards one run made 70,000 with no error.
+
+**Tests.** `an answer is read whole although its connection has closed first` and `a call that hears nothing on an ending connection is made again`.

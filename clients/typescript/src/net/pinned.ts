@@ -21,6 +21,8 @@ const WINDOW_BYTES = 1 << 20;
 const CALLS_MAX = 100;
 /** On connections that a server ends before it has seen the call, as it does after a burst. */
 const TRIES_MAX = 3;
+/** Node can stop writing to a connection that the server is ending. A call that has heard nothing by then is made again. */
+const ENDING_LIMIT_MS = 3000;
 
 class Unsent extends Error {}
 
@@ -29,6 +31,8 @@ interface Connection {
   /** Closes it, also while it is being made. */
   readonly closing: AbortController;
   readonly line: Line;
+  /** Gives up each call that has heard nothing. */
+  readonly unheard: Set<() => void>;
   calls: number;
   probing: boolean;
 }
@@ -86,14 +90,19 @@ export class PinnedTransport implements Transport {
     };
     session.ref();
     call.signal.addEventListener("abort", abort);
+    const giveUp = () => void stream.destroy(new Unsent("the connection is closing"));
+    connection.unheard.add(giveUp);
     stream.once("close", () => {
+      connection.unheard.delete(giveUp);
       call.signal.removeEventListener("abort", abort);
       over.abort();
-      if (connection.calls === 0 && !session.closed) session.unref();
+      if (connection.calls === 0 && session.closed) connection.closing.abort();
+      else if (connection.calls === 0) session.unref();
       if (!ended) probe(connection, session);
     });
     stream.once("response", (headers) => {
       status = headers[":status"];
+      connection.unheard.delete(giveUp);
     });
     stream.once("end", () => {
       ended = true;
@@ -142,11 +151,15 @@ export class PinnedTransport implements Transport {
     const held = this.connections.get(name);
     if (held) return held.calls < CALLS_MAX ? held : this.connection(call, index + 1);
     const closing = new AbortController();
-    const line = new Line();
-    const connection = { ready: connect(call, closing, line), closing, line, calls: 0, probing: false };
+    const [line, unheard] = [new Line(), new Set<() => void>()];
+    const connection = { ready: connect(call, closing, line), closing, line, unheard, calls: 0, probing: false };
     const forget = () => this.connections.get(name) === connection && this.connections.delete(name);
     closing.signal.addEventListener("abort", forget);
-    connection.ready.then((session) => session.once("close", forget).once("goaway", forget), forget);
+    const ending = () => {
+      forget();
+      setTimeout(() => [...unheard].map((giveUp) => giveUp()), ENDING_LIMIT_MS).unref();
+    };
+    connection.ready.then((session) => session.once("close", forget).once("goaway", ending), forget);
     this.connections.set(name, connection);
     return connection;
   }

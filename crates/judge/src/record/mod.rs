@@ -130,6 +130,8 @@ pub struct Sighting {
     pub group: GroupNumber,
     pub at: Micros,
     pub circles: Vec<StreamNumber>,
+    /// They were in answers to `Offers`, which name a circle to whoever is offered a place there.
+    pub are_offers: bool,
 }
 
 /// The messages whose text turned up in the raw bytes that one client or server received.

@@ -25,10 +25,15 @@ impl Judge<'_> {
                 Subject { user: Some(sighting.reader), group: sighting.group, at: sighting.at };
             let foreign = sighting.circles.iter().find(|circle| {
                 let model = evidence.stream(**circle);
-                let Some(first) = model.stays(sighting.reader).first() else {
+                let is_offer =
+                    |it: &Fact| matches!(it, Fact::Offer { user, .. } if *user == sighting.reader);
+                let slots = model.slots.filter(|_| sighting.are_offers).unwrap_or_default();
+                let offered = (model.starting.length..).zip(slots).find(|it| is_offer(&it.1.fact));
+                let joined = model.stays(sighting.reader).first().map(|it| it.joined);
+                let Some(first) = joined.into_iter().chain(offered.map(|it| it.0)).min() else {
                     return model.slots.is_some();
                 };
-                model.made_after(first.joined) > Some(sighting.at + evidence.record.skew)
+                model.made_after(first) > Some(sighting.at + evidence.record.skew)
             });
             let problem = format_args!("a response named circle {foreign:?} to an outsider");
             self.check(Rule::Hidden, foreign.is_none(), subject, problem);

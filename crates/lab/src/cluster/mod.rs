@@ -159,9 +159,10 @@ impl Cluster {
         let governed = if planned.governs { "anyone" } else { "nobody" };
         let witness = self.plan.witness(server).map(|it| hint(&self.plan, keys, addresses, it));
         let mut config = witness.map(|it| format!("witness = '{it}'\n")).unwrap_or_default();
+        // One address stands for many users, and the busiest authors for many writers.
         config += &format!(
             "key_file = 'server.key'\nname = '{}'\nallow_private_addresses = true\n\n\
-             [quotas]\nproxies = ['0.0.0.0/0', '::/0']\n\n\
+             [quotas]\nproxies = ['0.0.0.0/0', '::/0']\nmember_mib_per_hour = 1_000_000\n\n\
              [allow]\nregistrations = 'anyone'\ngroups = '{governed}'\nhandoffs = '{governed}'\n",
             server_name(server),
         );

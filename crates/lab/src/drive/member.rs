@@ -179,7 +179,12 @@ impl Drop for Member {
     fn drop(&mut self) {
         let (world, reader, group) = (&self.world, self.user, self.number);
         world.take_complaints(reader, group, &self.group);
-        let (at, circles) = (world.clock.now(), std::mem::take(&mut *self.seen.circles.lock()));
-        world.recorder.part().answers.sightings.push(Sighting { reader, group, at, circles });
+        for (seen, are_offers) in [(&self.seen.circles, false), (&self.seen.offers, true)] {
+            let (at, circles) = (world.clock.now(), std::mem::take(&mut *seen.lock()));
+            if !(are_offers && circles.is_empty()) {
+                let sighting = Sighting { reader, group, at, circles, are_offers };
+                world.recorder.part().answers.sightings.push(sighting);
+            }
+        }
     }
 }

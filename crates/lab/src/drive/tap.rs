@@ -31,6 +31,8 @@ pub struct Seen {
     tails: Mutex<(usize, Option<Micros>)>,
     /// The circles that responses named in any way.
     pub circles: Mutex<Vec<StreamNumber>>,
+    /// The same for answers to `Offers`, which are not among those.
+    pub offers: Mutex<Vec<StreamNumber>>,
     /// Told when a tail is asked for.
     pub opened: Notify,
     /// Told when a server says that it is busy.
@@ -124,10 +126,12 @@ impl Tap {
 impl Net for Tap {
     fn call(&self, call: Call) -> BoxFuture<'static, Result<Reply, NetError>> {
         self.seen.requests.fetch_add(1, Ordering::Relaxed);
-        let mut tail = None;
+        let (request, mut tail) = (Request::from_bytes(&call.body).ok(), None);
+        let ask = request.as_ref().and_then(Request::ask);
+        let is_for_offers =
+            ask.is_some_and(|it| matches!(it.value.operation, Operation::Offers { .. }));
         if call.lane == Lane::Live
-            && let Ok(request) = Request::from_bytes(&call.body)
-            && let Some(ask) = request.ask()
+            && let Some(ask) = ask
             && matches!(ask.value.operation, Operation::Open(Open { tail: Some(_), .. }))
         {
             self.seen.opens.lock().push((ask.value.digest(), self.world.clock.now()));
@@ -150,7 +154,8 @@ impl Net for Tap {
                 seen.turned_away.notify_one();
             }
             if let Some(marks) = &marks {
-                scanner.scan(marks, chunk, &mut seen.circles.lock());
+                let found = if is_for_offers { &seen.offers } else { &seen.circles };
+                scanner.scan(marks, chunk, &mut found.lock());
             }
         };
         self.net_to(&call.address)

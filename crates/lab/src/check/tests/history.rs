@@ -110,6 +110,7 @@ impl History {
             group: 0,
             at: 0,
             circles: vec![CIRCLE],
+            are_offers: false,
         });
         let join = Purpose::Join { block: 0, cold: false, misled: false };
         record.visits.push(visit(JOINER, join, 1.0, Outcome::Finished));

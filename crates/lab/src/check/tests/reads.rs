@@ -196,3 +196,18 @@ fn text_may_be_sent_only_for_someone_who_could_read_it() {
     plant(&[], send(vec![JOINER, History::sound().owner]));
     plant(&[Allowed], send(vec![JOINER]));
 }
+
+#[test]
+fn only_an_answer_to_offers_may_name_a_circle_and_only_to_whoever_has_had_one() {
+    let maker = History::sound().plan.stream(CIRCLE).members[0];
+    let name = |user, are_offers| {
+        move |history: &mut History| {
+            history.append(CIRCLE, Fact::Offer { maker, user });
+            let sighting = &mut history.record.answers.sightings[0];
+            (sighting.reader, sighting.at, sighting.are_offers) = (JOINER, at(100.0), are_offers);
+        }
+    };
+    plant(&[], name(JOINER, true));
+    plant(&[Hidden], name(JOINER, false));
+    plant(&[Hidden], name(JOINER + 1, true));
+}
