@@ -56,7 +56,7 @@ impl Follows {
     /// far the unfollowed ones were read, which a session that was still open may have stored.
     pub fn reconcile(&mut self, cursors: &mut Cursors) {
         for channel in Vec::from_iter(cursors.iter().map(|it| it.0).filter(|it| it.is_channel())) {
-            if *self.0.entry(channel).or_insert(1) % 2 == 0 {
+            if self.0.entry(channel).or_insert(1).is_multiple_of(2) {
                 cursors.set(channel, Progress::Unread);
             }
         }
