@@ -106,6 +106,11 @@ impl Connection {
         Ok(())
     }
 
+    /// Whether the reply has fallen silent, and not moved since.
+    pub fn is_silent(&self) -> bool {
+        self.doubt.is_some()
+    }
+
     /// The tail is moving, so a reader who was sent on need not go.
     pub fn stay(&mut self) {
         if self.sent_on.take().is_some() {

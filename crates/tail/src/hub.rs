@@ -272,9 +272,10 @@ impl Hub {
 
     /// The budget that a tail's bytes come from. Light tails at a home have none, since they are its job.
     pub(crate) fn rate_limit(&self, mode: TailMode) -> Option<RateLimit> {
-        match mode {
-            TailMode::Full => Some(self.fanout.full_tails.clone()),
-            _ => self.source.publisher().map(|_| self.fanout.direct_light_tails.clone()),
+        match (mode, self.source.publisher()) {
+            (TailMode::Full, None) => Some(self.fanout.full_tails.at_home()),
+            (TailMode::Full, Some(_)) => Some(self.fanout.full_tails.clone()),
+            (_, publisher) => publisher.map(|_| self.fanout.direct_light_tails.clone()),
         }
     }
 

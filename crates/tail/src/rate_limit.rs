@@ -13,6 +13,8 @@ use tokio::time::{Instant, sleep_until};
 const BYTES_PER_CORE_S: usize = 32 << 20;
 /// So much of the budget may be saved up: about a round of tails. More would overflow the link's queue.
 const BURST: Duration = Duration::from_millis(10);
+/// A budget that is used up for so long no longer evens bursts out, and its readers are falling behind.
+const BEHIND_AFTER: Duration = Duration::from_secs(5);
 
 /// Frames go in the order in which they became ready. Each tail has one waiting, so tails take turns.
 #[derive(Clone)]
@@ -20,13 +22,27 @@ pub struct RateLimit {
     bytes_per_s: f64,
     /// When the frames so far would have been sent, with nothing saved up.
     spent_until: Arc<Mutex<Instant>>,
+    /// When some of the budget was last left unused.
+    idle_at: Arc<Mutex<Instant>>,
+    /// What frames cost, as a part of their size, while readers are behind.
+    price_behind: f64,
 }
 
 impl RateLimit {
     /// For a replica with so many `cores`.
     pub fn new(cores: usize) -> Self {
-        let spent_until = Arc::new(Mutex::new(Instant::now()));
-        Self { bytes_per_s: (BYTES_PER_CORE_S * cores) as f64, spent_until }
+        let [spent_until, idle_at] = [(); 2].map(|()| Arc::new(Mutex::new(Instant::now())));
+        Self {
+            bytes_per_s: (BYTES_PER_CORE_S * cores) as f64,
+            spent_until,
+            idle_at,
+            price_behind: 1.0,
+        }
+    }
+
+    /// The same budget, for a home's tails. Those are its job, so they may catch up at twice the rate.
+    pub fn at_home(&self) -> Self {
+        Self { price_behind: 0.5, ..self.clone() }
     }
 
     /// When the frames so far will have been paid for.
@@ -38,7 +54,10 @@ impl RateLimit {
     fn spend(&self, bytes: usize) -> Option<Reservation> {
         let (now, mut spent_until) = (Instant::now(), self.spent_until.lock());
         let wait = spent_until.saturating_duration_since(now + BURST);
-        let cost = Duration::from_secs_f64(bytes as f64 / self.bytes_per_s);
+        let mut idle_at = self.idle_at.lock();
+        *idle_at = if now > *spent_until + BURST { now } else { *idle_at };
+        let price = if now > *idle_at + BEHIND_AFTER { self.price_behind } else { 1.0 };
+        let cost = Duration::from_secs_f64(price * bytes as f64 / self.bytes_per_s);
         *spent_until = now.max(*spent_until) + cost;
         (!wait.is_zero()).then(|| Reservation { limit: self.clone(), due: now + wait, cost })
     }
@@ -111,6 +130,17 @@ mod tests {
             for (statuses, mebibytes) in &join_all((0..32).map(read)).await[1..] {
                 assert!((99..=101).contains(mebibytes) && statuses >= mebibytes);
             }
+        });
+    }
+
+    /// K2552.
+    #[test]
+    fn a_homes_tails_that_have_been_behind_for_a_while_get_twice_the_budget() {
+        guildhall_testhost::run(async {
+            let frames = stream::repeat(Bytes::from(vec![0xff; 1 << 20])).take(32 * 25);
+            let began = Instant::now();
+            RateLimit::new(1).at_home().apply(frames.boxed()).count().await;
+            assert_eq!(began.elapsed().as_secs_f64().round(), 15.0);
         });
     }
 

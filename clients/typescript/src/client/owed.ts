@@ -11,12 +11,12 @@ import { Late, Withheld } from "./errors.js";
 /** How long a tail has to bring what a check showed, and a late one to bring any more of it. */
 export const GRACE_MS = 10_000;
 /** How long it has to bring all of it, however steadily it gains. */
-const LATE_MAX_MS = 60_000;
+const LATE_MAX_MS = 40_000;
 
 export class Owed {
   /** Only waiting for the tail counts, so a slow reader blames nobody. */
   waitedMs = 0;
-  /** The server has said that frames wait for their turn, or is plainly slow. */
+  /** The server has said that frames wait for their turn or for the authority, or is plainly slow. */
   isAdmitted: boolean;
   /** The grace is over. */
   isLate = false;

@@ -527,6 +527,7 @@ export class Follower {
     let coming: Promise<Frame | null> | undefined;
     for (;;) {
       this.spotChecks.setLooksLive(this.isReachable && this.parts.requester.isRelayed);
+      if (this.isSilent) this.spotChecks.excuse();
       const checkMs = this.spotChecks.poll(this.followed, signal, opened.isViaHome);
       yield* this.tellReachable();
       while (this.offers.takeNews()) yield { kind: "Offers" };
@@ -568,7 +569,7 @@ export class Follower {
       if (frame.kind === "Chain") directory.learn(frame.value);
       // No tail crosses a loss.
       if (this.breaks !== directory.breaks) return;
-      if (frame.kind === "Status") this.spotChecks.takeStatus(frame.value.kind);
+      if (frame.kind === "Status" && !["Idle", "Overloaded"].includes(frame.value.kind)) this.spotChecks.excuse();
       if (frame.kind === "Status")
         yield* this.setUpstreamDown(!["Waiting", "Idle", "Overloaded", "Congested"].includes(frame.value.kind));
       if (frame.kind === "Offers") this.offers.announce();

@@ -69,9 +69,9 @@ export class SpotChecks {
     return this.isAnswered && !this.owed?.isLate;
   }
 
-  /** Takes what the tail's server says. */
-  takeStatus(kind: string): void {
-    if (this.owed) this.owed.isAdmitted ||= kind === "Waiting" || kind === "Congested";
+  /** The tail's server has told of a delay, or has fallen silent. That is no lie. */
+  excuse(): void {
+    if (this.owed) this.owed.isAdmitted = true;
   }
 
   hasten(): void {

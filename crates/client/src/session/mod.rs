@@ -466,7 +466,9 @@ impl Session {
 
     fn ended(&mut self, end: End) -> Result<(), Error> {
         let Some(Tail { connection, .. }) = self.tail.take() else { return Ok(()) };
-        let fault = match end {
+        // A server that has frozen has withheld nothing.
+        let is_frozen = matches!(end, End::Fault(Fault::Withheld)) && connection.is_silent();
+        let fault = match if is_frozen { End::Late } else { end } {
             End::Final(error) => return Err(error),
             End::Fault(fault) => Some(fault),
             End::Late => {

@@ -14,7 +14,7 @@ use crate::tail::{End, Tail};
 /// How long a tail has to bring what a spot check showed, and a late one to bring any more of it.
 pub(super) const GRACE: Duration = Duration::from_secs(10);
 /// How long it has to bring all of it, however steadily it gains.
-const LATE_MAX: Duration = Duration::from_secs(60);
+const LATE_MAX: Duration = Duration::from_secs(40);
 
 /// Time in which the application is not reading does not count.
 pub(super) struct Owed {
@@ -23,7 +23,7 @@ pub(super) struct Owed {
     grace: Duration,
     /// How many commits the tail lacks, and when that last fell.
     shortfall: (u64, Instant),
-    /// The server has said that frames wait for their turn, or is plainly slow.
+    /// The server has said that frames wait for their turn or for the authority, or is plainly slow.
     pub is_admitted: bool,
     /// The grace is over.
     pub is_late: bool,

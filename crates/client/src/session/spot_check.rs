@@ -113,7 +113,7 @@ impl SpotChecks {
 
     /// Takes what the tail's server says.
     pub fn take_status(&mut self, status: Status) {
-        let is_admitted = matches!(status, Status::Waiting | Status::Congested);
+        let is_admitted = matches!(status, Status::Waiting | Status::Congested) || status.is_down();
         self.owed.iter_mut().for_each(|it| it.is_admitted |= is_admitted);
     }
 

@@ -103,7 +103,7 @@ fn a_link_that_stutters_for_half_a_minute_costs_no_dial_and_no_snapshot() {
             let after = house.watch(seconds(2), 1500).await;
             assert_eq!((during.snapshots, during.direct, after.behind), (0, 0, 0), "{stall:?}");
             // The servers make a few of their own.
-            assert!(during.dials + after.dials < 4, "{stall:?}");
+            assert!(during.dials + after.dials < READERS / 8, "{stall:?}");
         });
     }
 }

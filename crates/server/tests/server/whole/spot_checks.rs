@@ -167,6 +167,23 @@ fn a_home_that_falls_twenty_seconds_behind_and_catches_up_keeps_its_reader() {
     });
 }
 
+/// K2552.
+#[test]
+fn a_home_that_freezes_just_after_a_check_has_withheld_nothing() {
+    run(async {
+        let (scene, home, _user, _, mut session) = resident_of(muted).await;
+        scene.say("on its way").await;
+        read_for(&mut session, seconds(2)).await;
+        session.spot_check();
+        read_for(&mut session, ms(100)).await;
+        // So that nothing finds the tail silent first.
+        scene.first.each(|node| node.pause());
+        home.each(|node| node.pause());
+        let _ = timeout(seconds(15), async { while session.next().await.is_ok() {} }).await;
+        assert!(!session.is_connected() && !faults(&session).contains(&Fault::Withheld));
+    });
+}
+
 #[test]
 fn a_home_that_swallows_messages_and_says_that_they_wait_is_left_as_soon() {
     run(async {
