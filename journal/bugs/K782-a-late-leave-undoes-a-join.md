@@ -37,3 +37,7 @@ Keys cost nothing, and this is the one entry of a stranger's that costs a write.
 To send the join first was weighed, and not built. It helps only on one device, and publishes the name of someone who wants to be out.
 
 **Tests.** `a_join_with_no_answer_cannot_land_after_a_later_leave`, which was the expected failure, and two in `whole/late_leaves.rs`.
+
+## With no room for the mark
+
+**Fixed.** A member who had 1,024 kept refusals got no mark, so their late leave landed. The mark now takes the place of their earlier ones in that stream, and always fits. That costs one more row for each of their streams. The test is `a_member_who_has_used_up_their_refusals_still_outdates_a_leave`.

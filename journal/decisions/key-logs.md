@@ -64,4 +64,4 @@ An authority that cannot hear the home either admits the old key or locks out ev
 The tester's script for that device demands that its join succeed, so it was run with one change: after a refusal, the device is restored from the home and joins.
 Earlier ids keep K430, as K1565. For them and for users with no home, each server still keeps the replacements that its groups have seen.
 
-A home forgets a user who unregisters with their first key and no next home. It keeps any other head, since a stolen key names this home for good, and only this home can say that it has ended.
+A home keeps the head of a closed account, since a stolen key names this home for good, and only this home can say that it has ended. At first it forgot a user who left with their first key and no next home, which [was wrong](../bugs/K2653-a-replaced-key-worked-after-unregister.md).

@@ -32,7 +32,8 @@ impl Authority {
         let Some(subject) = news.filter(|_| replica.memory.has_room_for_replacement()) else {
             return Ok(false);
         };
-        let Ok(_booking) = replica.space.book(Floor::Additions, COMMAND_BYTES).await else {
+        let payer = (guildhall_protocol::GroupId::ZERO, user);
+        let Ok(_booking) = replica.space.book_remedy(payer, COMMAND_BYTES).await else {
             return Ok(false);
         };
         let place = Place { after: first.orders.count, id: None };

@@ -14,6 +14,8 @@ pub enum Reopening {
     Elsewhere { server: PublicKey },
     /// It has left the lost server, for one that this standby has not heard of.
     HandedOn,
+    /// Its witness backs no lease with this standby, which has probably missed its dismissal.
+    Disowned,
     /// It has no standing order, or has a standby, so only its owner's order reopens it.
     NeedsOwner { owner: PublicKey },
     /// No other server that knows its chain has answered.

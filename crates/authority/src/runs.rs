@@ -19,11 +19,13 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::Authority;
 use crate::peers::Peer;
-use crate::rollback::{WITNESS_WAIT, hold_if_lost, mark_earlier_hold, signed_tick};
+use crate::rollback::{
+    WITNESS_WAIT, hold_if_lost, last_tick, mark_earlier_hold, signed_tick, tick,
+};
 
 /// Commits and records the ticks of a new `run`, for as long as the server serves a group and has a witness,
-/// is a standby, or is a witness that has one. A copy of it that is held, and has not been fed since, signs none, or the server itself
-/// would take them for its own.
+/// is a standby, or is a witness that has one. A copy of it that is held signs none until it is given work, and
+/// then only [provisional](Tick::run_name) ones.
 pub async fn keep_ticking(authority: &Authority, run: &OnceLock<u64>) {
     let replica = &authority.replica;
     let own = replica.config.key.public();
@@ -53,12 +55,12 @@ pub async fn keep_ticking(authority: &Authority, run: &OnceLock<u64>) {
         drop(first);
         if has_runs || replica.shards.iter().any(has_witnessed) {
             let run = *run.get_or_init(|| replica.host.random.below(u64::MAX));
-            let last = || replica.shards[0].view().ticks.last(own, run);
+            let last = || last_tick(replica, run);
             let before = last();
             authority.record(run).await;
             // Homes keep ticks too, so a silent witness stops none.
             if last() == before {
-                let _ = replica.shards[0].propose(&Command::Ticked { run }).await;
+                let _ = tick(replica, run).await;
             }
         }
         tokio::time::sleep_until(next).await;
@@ -103,10 +105,7 @@ impl Authority {
                 Step::Record(witness) => {
                     self.exchange(&hints[witness], Some(signed_tick(&self.replica, run)?)).await
                 }
-                Step::Begin => {
-                    first.propose(&Command::Ticked { run }).await.ok()?;
-                    Some(())
-                }
+                Step::Begin => Some(tick(&self.replica, run).await.ok()?),
                 Step::List(keys) => {
                     let new = Witnesses::from_iter(keys.iter().map(|it| (*it, hints[it].clone())));
                     Some(

@@ -31,10 +31,10 @@ pub async fn announce(authority: Arc<Authority>) {
 }
 
 impl Authority {
-    /// Whether the groups are held, and another server with this key is seen to run.
+    /// Whether no held group has gone on, and another server with this key is seen to run.
     pub(crate) async fn has_twin(&self) -> bool {
         let first = &self.replica.shards[0];
-        if !first.view().ticks.is_held() {
+        if !first.view().ticks.is_provisional() {
             return false;
         }
         let witnesses = self.some_witnesses();
@@ -43,7 +43,7 @@ impl Authority {
         let Some(wait_s) = NEXT_TICK_S.checked_sub(age_s) else { return false };
         sleep(Duration::from_secs(wait_s.into())).await;
         // A fellow may have reopened the groups meanwhile, and be ticking.
-        self.newest_tick(&witnesses).await > Some(newest) && first.view().ticks.is_held()
+        self.newest_tick(&witnesses).await > Some(newest) && first.view().ticks.is_provisional()
     }
 
     fn some_witnesses(&self) -> BTreeSet<Hint> {
@@ -62,6 +62,7 @@ impl Authority {
     }
 
     /// The [rank](guildhall_protocol::Tick::rank) of the latest tick with this server's signature that any of `witnesses` shows.
+    /// A provisional one is its own, or another mere copy's.
     async fn newest_tick(&self, witnesses: &BTreeSet<Hint>) -> Option<(Time, Time)> {
         let own = self.replica.config.key.public();
         let request = Request::Vouch { servers: vec![own], root: Hash::ZERO, tick: None };
@@ -70,7 +71,8 @@ impl Authority {
             let answer = timeout(WITNESS_WAIT, self.call_home(&link, Lane::Live, &request)).await;
             link.close();
             let Frame::Vouch { ticks, .. } = answer.ok()?? else { return None };
-            let newest = ticks.into_iter().max_by_key(|it| it.value.rank())?;
+            let firm = ticks.into_iter().filter(|it| !it.value.is_provisional());
+            let newest = firm.max_by_key(|it| it.value.rank())?;
             newest.claim(own).holds().then_some(newest.value.rank())
         };
         join_all(witnesses.iter().map(ask)).await.into_iter().max().flatten()

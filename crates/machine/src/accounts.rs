@@ -36,7 +36,7 @@ impl View {
     pub fn after_deposit(&self, added: &Vault) -> Result<Option<Vault>, Problem> {
         let held = self.vaults.rows().get(&added.user);
         // The head of a key log goes on after its account.
-        let is_head = held.is_some_and(|it| it.residence.is_some())
+        let is_head = held.is_some()
             && added.residence.is_some()
             && added.notes.iter().all(|it| held.is_some_and(|held| held.notes.contains(it)));
         (is_head || self.accounts.has(&added.user)).then_some(()).ok_or(Problem::NotRegistered)?;
@@ -87,7 +87,10 @@ impl View {
             if self.vaults.rows().contains_key(&user) && self.rules().has(Rule::LostVaults) {
                 self.rulings.insert(lost_vault(user), Ruling::default());
             }
-            match self.vaults.rows().get(&user).and_then(|it| it.closed()) {
+            // Every copy of a bound id's key names this home for good, and only this one can end it.
+            let is_named = user.is_bound() && self.rules().has(Rule::HeadsOutlastAccounts);
+            let kept = self.vaults.rows().get(&user).filter(|it| is_named || it.has_news());
+            match kept.map(|it| it.closed()) {
                 Some(closed) => self.vaults.insert(closed.into()),
                 None => self.vaults.remove(&user),
             }

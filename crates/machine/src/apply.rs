@@ -61,15 +61,16 @@ impl View {
                 Some(Outcome::Done)
             }
             Command::Witnessed(ticks) => {
-                let goes_by_rank = self.rules().has(Rule::BeginningsRise);
+                let rules = self.rules();
                 let witnessed = &mut Arc::make_mut(&mut self.ticks).witnessed;
-                ticks.into_iter().for_each(|tick| witnessed.keep_by(tick, goes_by_rank));
+                ticks.into_iter().for_each(|tick| witnessed.keep_by(tick, rules));
                 Some(Outcome::Done)
             }
             Command::ListWitnesses { old, new } => {
                 let is_due = self.witnesses == old || self.witnesses == new;
                 is_due.then(|| self.witnesses = new).map(|()| Outcome::Done)
             }
+            Command::StoodIn { run } => Some(self.stood_in(run)),
             Command::WentBack { since, shown } => Some(self.went_back(since, shown, changes)),
             Command::Alarm { count, shown } => Some(self.alarm(count, shown, changes)),
             Command::Learn(known) => Some(self.learn(known, changes)),

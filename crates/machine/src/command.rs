@@ -246,12 +246,21 @@ pub enum Command {
         tenure: TenureId,
         withdrawal: Withdrawal,
     },
+    /// A copy of this server has had this [provisional](guildhall_protocol::Tick::run_name) run. It has
+    /// signed nothing for these groups, but may have stood in as a witness or a standby.
+    StoodIn {
+        run: u64,
+    },
 }
 
 impl Command {
     /// The set that must be switched on before it is proposed, unless every release of this format has it.
     pub fn later_set(&self) -> Option<u32> {
-        matches!(self, Self::Sleep(_)).then_some(crate::Sleeper::COMMAND_SET)
+        match self {
+            Self::Sleep(_) => Some(crate::Sleeper::COMMAND_SET),
+            Self::StoodIn { .. } => Some(crate::RULES_SET),
+            _ => None,
+        }
     }
 }
 

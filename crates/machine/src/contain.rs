@@ -100,6 +100,7 @@ impl Command {
             | Sleep(_)
             | Ticked { .. }
             | MarkHold
+            | StoodIn { .. }
             | Restarted { .. }
             | Emptied(_)
             | ListWitnesses { .. }

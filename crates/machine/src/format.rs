@@ -136,6 +136,14 @@ pub(crate) enum Rule {
     BeginningsRise,
     /// A loss lists no name in use for being all that a hole has left of a range.
     HolesTakeNoNames,
+    /// A home keeps the head of each bound id whose account is closed.
+    HeadsOutlastAccounts,
+    /// A witness keeps one provisional tick of a server, which never pushes out its last other one.
+    ProvisionalTicksApart,
+    /// A join outdates earlier leaves although its author has used up their refusals.
+    MarksAlwaysFit,
+    /// An owner can withdraw the entry that would begin her group.
+    FoundersWithdraw,
 }
 
 impl Rule {
@@ -161,6 +169,10 @@ impl Rule {
             Disputes => 5,
             HeirsWait | LeavesOutdateJoins | OwnersKeepFirstNames => 6,
             KeyLogs => 6,
+            FoundersWithdraw => 7,
+            MarksAlwaysFit => 7,
+            ProvisionalTicksApart => 7,
+            HeadsOutlastAccounts => 7,
             BeginningsRise | HolesTakeNoNames => 7,
             LinksStopTogether | UsesEndWithStays => 6,
             PassesSpentTogether => 7,

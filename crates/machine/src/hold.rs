@@ -79,11 +79,23 @@ impl View {
             let held = halt(Box::new(tenure.phase.clone()));
             self.set_phase(tenure.id, Phase::Halted(held), changes);
         }
+        self.doubt_followings();
+        let leaves_mark = self.rules().has(Rule::OnlyHoldsSettleTicks);
+        Arc::make_mut(&mut self.ticks).settle(leaves_mark.into());
+    }
+
+    fn doubt_followings(&mut self) {
         for id in Vec::from_iter(self.groups.keys().copied()) {
             self.following_mut(id).into_iter().for_each(|following| following.went_back = true);
         }
-        let leaves_mark = self.rules().has(Rule::OnlyHoldsSettleTicks);
-        Arc::make_mut(&mut self.ticks).settle(leaves_mark.into());
+    }
+
+    /// See [`super::Command::StoodIn`].
+    pub(super) fn stood_in(&mut self, run: u64) -> Outcome {
+        self.leases.doubt(run);
+        self.doubt_followings();
+        Arc::make_mut(&mut self.ticks).excuse(run);
+        Outcome::Done
     }
 
     /// See [`super::Command::WentBack`].

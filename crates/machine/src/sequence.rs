@@ -185,11 +185,15 @@ impl Sequencer<'_> {
         let is_retraction = matches!(signed.content, Content::Retract { .. });
         let entered =
             signed.admits().filter(|it| *it == signed.author).map(|_| write.addressed.stream);
-        let written = match form.and_then(|()| self.write_new(write)) {
+        let outcome = form.and_then(|()| self.write_new(write));
+        let stays = matches!(outcome, Err(Refusal::AlreadyMember));
+        let written = match outcome {
             Ok(header) => Written::New(header),
             Err(refusal) => Written::Refused(self.settle(sender, (deadline, entry), refusal)),
         };
-        if let (Written::Refused(Refusal::AlreadyMember), Some(stream)) = (&written, entered) {
+        let is_marked = matches!(written, Written::Refused(Refusal::AlreadyMember))
+            || self.rules.has(Rule::MarksAlwaysFit);
+        if let Some(stream) = entered.filter(|_| stays && is_marked) {
             self.note_staying(sender, stream);
         }
         // A refused entry has taken room in the log too. But if it is of a kind whose refusal is

@@ -10,6 +10,8 @@ use guildhall_protocol::{Hint, PublicKey, Signed, Tick, Time};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
+use crate::format::{Rule, Rules};
+
 /// Of this server's runs. Nothing is said of a tick from before the oldest.
 const RUNS_MAX: usize = 256;
 /// Servers whose ticks are kept. Further ones have no witness here.
@@ -50,6 +52,10 @@ impl Ticks {
         }
         let count = self.runs.extract_if(.., |run| run.id == id).last().map_or(0, |run| run.count);
         self.runs.push(Run { id, count: count + 1, time });
+        self.trim();
+    }
+
+    fn trim(&mut self) {
         if self.runs.len() > RUNS_MAX {
             self.settled = self.settled.max(self.runs.remove(0).time);
         }
@@ -85,6 +91,26 @@ impl Ticks {
     /// Whether the groups have been held, with no tick since.
     pub fn is_held(&self) -> bool {
         self.runs.is_empty() && self.was_held()
+    }
+
+    /// Whether the groups have been held, and none has gone on since. See [`Tick::run_name`].
+    pub fn is_provisional(&self) -> bool {
+        // A log that has only forgotten its oldest runs has others.
+        self.was_held() && self.runs.iter().all(|it| Tick::is_provisional_run(it.id))
+    }
+
+    /// The name under which the next tick of a run that was `drawn` is committed.
+    pub fn run_name(&self, drawn: u64) -> u64 {
+        Tick::run_name(drawn, self.is_provisional())
+    }
+
+    /// Accounts for every tick of the provisional `run` of a copy of this server.
+    pub(super) fn excuse(&mut self, id: u64) {
+        let is_new = self.runs.iter().all(|it| it.id != id);
+        if let Some(last) = self.runs.last().filter(|_| is_new) {
+            self.runs.push(Run { id, count: u64::MAX, time: last.time });
+            self.trim();
+        }
     }
 
     /// Whether there is any since the groups were last held.
@@ -144,10 +170,10 @@ impl Witnessed {
     }
 
     pub fn keep(&mut self, signed: Signed<Tick>) {
-        self.keep_by(signed, true);
+        self.keep_by(signed, Rules::PRESENT);
     }
 
-    pub(super) fn keep_by(&mut self, signed: Signed<Tick>, goes_by_rank: bool) {
+    pub(super) fn keep_by(&mut self, signed: Signed<Tick>, rules: Rules) {
         let Tick { server, run, count, .. } = signed.value;
         let mut kept = self.of(&server).to_vec();
         let is_old = kept.iter().any(|it| it.value.run == run && it.value.count >= count);
@@ -155,12 +181,16 @@ impl Witnessed {
             return;
         }
         kept.retain(|it| it.value.run != run);
-        if goes_by_rank {
+        if rules.has(Rule::BeginningsRise) {
             kept.insert(0, signed);
             kept.sort_by_key(|it| Reverse(it.value.rank()));
         } else {
             kept.push(signed);
             kept.sort_by_key(|it| Reverse(it.value.time));
+        }
+        if rules.has(Rule::ProvisionalTicksApart) {
+            let mut has_one = false;
+            kept.retain(|it| !it.value.is_provisional() || !std::mem::replace(&mut has_one, true));
         }
         kept.truncate(WITNESSED_RUNS_MAX);
         self.0.insert(server, kept);

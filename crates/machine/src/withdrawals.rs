@@ -9,6 +9,7 @@ use guildhall_protocol::limits::DEADLINE_S_MAX;
 use guildhall_protocol::{Addressed, GroupId, PublicKey, Refusal, Time};
 
 use crate::finality::MEMBER_REFUSALS_MAX;
+use crate::format::{Rule, Rules};
 use crate::{Group, Outcome, Refused, TenureId, View, Withdrawal};
 
 /// No quota counts a withdrawal, so each must take up its author's allowance for at least this long.
@@ -28,6 +29,10 @@ impl Withdrawal {
 
     /// The refusals that `group` lacks for it, if it can be carried out at `time`.
     pub fn lacking(&self, group: &Group, time: Time) -> Option<Vec<Refused>> {
+        self.lacking_by(Rules::PRESENT, group, time)
+    }
+
+    fn lacking_by(&self, rules: Rules, group: &Group, time: Time) -> Option<Vec<Refused>> {
         let (refusals, account, mut rows) = (&group.tenure.refusals, self.author, Vec::new());
         for &(stream, deadline, class, hashes) in &self.entries {
             if refusals.find(deadline, hashes.entry).is_some() && deadline >= time {
@@ -47,17 +52,20 @@ impl Withdrawal {
             });
         }
         let fits = refusals.count(&account) as usize + rows.len() <= REFUSALS_MAX;
-        (rows.is_empty() || fits && group.has_member(&account)).then_some(rows)
+        let is_founder = rules.has(Rule::FoundersWithdraw) && account == group.tenure.chain.owner();
+        (rows.is_empty() || fits && (group.has_member(&account) || is_founder)).then_some(rows)
     }
 }
 
 impl View {
     /// `None` while the tenure takes no writes.
     pub(crate) fn withdraw(&mut self, id: TenureId, withdrawal: &Withdrawal) -> Option<Outcome> {
-        let now = self.time;
+        let (now, rules) = (self.time, self.rules());
         let group = self.group_mut(id).filter(|it| it.tenure.takes_writes())?;
         let time = group.time(now);
-        let Some(rows) = withdrawal.lacking(group, time) else { return Some(Outcome::Rejected) };
+        let Some(rows) = withdrawal.lacking_by(rules, group, time) else {
+            return Some(Outcome::Rejected);
+        };
         let refusals = &mut Arc::make_mut(&mut group.tenure).refusals;
         refusals.forget_before(time);
         rows.into_iter().for_each(|row| refusals.insert(row));

@@ -20,7 +20,30 @@ pub struct Tick {
     pub began: Time,
 }
 
+/// The highest 24 bits of a provisional run.
+const PROVISIONAL: u64 = 0xff_ffff << 40;
+
 impl Tick {
+    /// The name of a run that was `drawn` at random. It `is_provisional` if the server's groups have been held,
+    /// and none has gone on since. Such a server may be a mere copy, and has taken nothing from the original.
+    pub fn run_name(drawn: u64, is_provisional: bool) -> u64 {
+        match is_provisional {
+            true => drawn | PROVISIONAL,
+            false if Self::is_provisional_run(drawn) => drawn >> 1,
+            false => drawn,
+        }
+    }
+
+    /// See [`Self::run_name`].
+    pub fn is_provisional_run(run: u64) -> bool {
+        run & PROVISIONAL == PROVISIONAL
+    }
+
+    /// See [`Self::run_name`].
+    pub fn is_provisional(&self) -> bool {
+        Self::is_provisional_run(self.run)
+    }
+
     /// Orders one server's ticks. Their times alone would not, since those go back with its disks.
     pub fn rank(&self) -> (Time, Time) {
         (self.began, self.time)

@@ -160,12 +160,15 @@ impl Vault {
         Self { user, certificate, notes, markers: None, gap: None, residence, joined }
     }
 
-    /// What is kept once the account is closed: the head, and the first key if that needs a home. A stolen
-    /// key still names this home, so that is kept if it ends a key or leads to another home.
-    pub fn closed(&self) -> Option<Self> {
-        self.residence.as_ref().filter(|it| it.home.is_some() || self.certificate.number > 0)?;
+    /// Whether its head ends a key, or leads to a home.
+    pub fn has_news(&self) -> bool {
+        self.residence.as_ref().is_some_and(|it| it.home.is_some() || self.certificate.number > 0)
+    }
+
+    /// What can be kept once the account is closed: the head, and the first key if that needs a home.
+    pub fn closed(&self) -> Self {
         let notes = self.notes.iter().filter(|it| it.number.is_none()).take(1).cloned().collect();
-        Some(Self { notes, markers: None, gap: self.gap.max(Some(Gap::Unlisted)), ..self.clone() })
+        Self { notes, markers: None, gap: self.gap.max(Some(Gap::Unlisted)), ..self.clone() }
     }
 
     /// Whether one signing key could have made it, within the limits.

@@ -145,6 +145,20 @@ impl Replica {
         self.propose_chain(known, &filing(self, known.clone())).await
     }
 
+    /// The same for her order to go on, which a full server takes too.
+    pub async fn file_for_owner(self: &Arc<Self>, known: &Known) -> Result<(), Problem> {
+        let (group, owner) = (known.chain.group(), known.chain.owner());
+        let _memory = match self.file(known).await {
+            Err(Problem::Full) => {
+                self.memory.book_chain(self.filed(group).as_deref(), known).await?
+            }
+            filed => return filed,
+        };
+        self.space.admit_owner((group, owner), known.records() * COMMAND_BYTES)?;
+        let command = filing(self, known.clone());
+        self.shard(group).propose(&command).await.map(drop).or(Err(Problem::Unavailable))
+    }
+
     /// A chain that may end a tenure here is filed even with no room in memory or on the disk.
     async fn propose_chain(&self, known: &Known, command: &Command) -> Result<(), Problem> {
         let (group, records) = (known.chain.group(), known.records());

@@ -79,7 +79,7 @@ pub use open::OpenError;
 pub use placement::Placement;
 pub use quotas::{MemberQuotas, Retraction};
 pub use replica::Replica;
-pub use rollback::{hold_all, spread_alarm, watch_alarms};
+pub use rollback::{hold_all, note_stand_in, spread_alarm, watch_alarms};
 pub use salvage::{Salvaged, salvage};
 pub use shard::Shard;
 pub use space::{COMMAND_BYTES, DiskStatus};

@@ -43,14 +43,25 @@ pub async fn watch_alarms(replica: Arc<Replica>) {
 
 /// The disks have gone back to no earlier than `since`, from at least `shown`. `None` if that could not be stored.
 pub async fn hold_all(replica: &Replica, since: Time, shown: Time) -> Option<()> {
-    let (first, others) = replica.shards.split_first()?;
     tracing::error!(
         since,
         shown,
         "holding all groups: a witness or a replica shows that this server's disks have gone back"
     );
-    let hold = Command::WentBack { since, shown };
+    commit_in_all(replica, &Command::WentBack { since, shown }).await
+}
+
+/// See [`Command::StoodIn`]. `None` if that could not be stored.
+pub async fn note_stand_in(replica: &Replica, run: u64) -> Option<()> {
+    tracing::warn!(
+        "a copy of this server has run, as in a trial of a backup, and reopened nothing"
+    );
+    commit_in_all(replica, &Command::StoodIn { run }).await
+}
+
+async fn commit_in_all(replica: &Replica, command: &Command) -> Option<()> {
+    let (first, others) = replica.shards.split_first()?;
     // The first log goes last, since from then on the ticks show nothing.
-    try_join_all(others.iter().map(|shard| shard.propose(&hold))).await.ok()?;
-    first.propose(&hold).await.ok().map(drop)
+    try_join_all(others.iter().map(|shard| shard.propose(command))).await.ok()?;
+    first.propose(command).await.ok().map(drop)
 }

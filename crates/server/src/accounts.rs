@@ -143,7 +143,12 @@ impl Server {
             }
         }
         drop(view);
-        self.authority.commit_keys(Command::Deposit(added)).await.map(|()| room)
+        let (user, deposit) = (added.user, Command::Deposit(added));
+        match room {
+            Ok(()) => self.authority.commit_keys(deposit).await?,
+            Err(_) => self.authority.commit_head(user, deposit).await?,
+        }
+        Ok(room)
     }
 
     /// Replaces the lists in a user's vault.
@@ -159,16 +164,18 @@ impl Server {
         let place = Place { after: view.orders.count, id: None };
         drop(view);
         let listed = vault.joined.iter().map(|it| KeyStep::Remove(KeyRow::Joined(vault.user, *it)));
-        let (listed, order) = (Vec::from_iter(listed), ServerOrder::Relist { vault, over });
-        self.authority.commit_keys(Command::Placed { place, order }).await?;
+        let (listed, user) = (Vec::from_iter(listed), vault.user);
+        let order = ServerOrder::Relist { vault, over };
+        self.authority.commit_head(user, Command::Placed { place, order }).await?;
         if !listed.is_empty() {
-            self.authority.commit_keys(Command::KeyRows(listed)).await?;
+            self.authority.commit_head(user, Command::KeyRows(listed)).await?;
         }
         Ok(Frame::Done)
     }
 
     fn check_room(&self, user: PublicKey) -> Result<(), Problem> {
         self.replica.shards[0].view().check_user(user)?;
+        self.replica.space.has_room(Floor::Additions).then_some(()).ok_or(Problem::Full)?;
         self.replica.memory.check_vault()
     }
 

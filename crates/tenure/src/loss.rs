@@ -150,10 +150,10 @@ impl Loss {
                 unless_risked(is_answered, Step::Declare, Refusal::NoAnswer)
             }
             (Seat::Authority, None, Some(_)) if self.risk == Risk::Fork => Step::Store,
-            (Seat::Authority, None, Some(false)) => Step::Refuse(Refusal::NoAnswer),
-            (Seat::Authority, None, Some(true)) => match self.is_alone {
+            // Silence is the last reason given, since its remedy passes over the others.
+            (Seat::Authority, None, Some(is_answered)) => match self.is_alone {
                 None => Step::Watch,
-                Some(true) => Step::Store,
+                Some(true) => unless_risked(is_answered, Step::Store, Refusal::NoAnswer),
                 Some(false) => Step::Refuse(Refusal::Twin),
             },
         }

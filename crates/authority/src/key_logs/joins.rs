@@ -146,7 +146,20 @@ impl Authority {
     pub async fn commit_keys(&self, command: Command) -> Answer<()> {
         let bytes = COMMAND_BYTES + command.encode().len();
         let _booking = self.replica.space.book(Floor::Additions, bytes).await?;
-        match self.replica.shards[0].propose(&command).await? {
+        self.propose_keys(&command).await
+    }
+
+    /// The same for one that a replacement needs, which a full disk takes at the cost of `payer`. It never
+    /// fails as full, since that tells a client that the key was taken.
+    pub async fn commit_head(&self, payer: PublicKey, command: Command) -> Answer<()> {
+        let bytes = COMMAND_BYTES + command.encode().len();
+        let booking = self.replica.space.book_remedy((GroupId::ZERO, payer), bytes).await;
+        let _booking = booking.or(Err(Problem::Unavailable))?;
+        self.propose_keys(&command).await
+    }
+
+    async fn propose_keys(&self, command: &Command) -> Answer<()> {
+        match self.replica.shards[0].propose(command).await? {
             guildhall_machine::Outcome::Done => Ok(()),
             // Another request came between. The next try is told what of it.
             _ => Err(Problem::Unavailable.into()),

@@ -108,7 +108,7 @@ impl Authority {
             Ok(None) => return Ok(Some(merged)),
             Err(_) => return Ok(None),
         }
-        self.commit_keys(Command::Deposit(vault.into())).await?;
+        self.commit_head(user, Command::Deposit(vault.into())).await?;
         self.publish_keys().await?;
         Ok(Some(merged))
     }

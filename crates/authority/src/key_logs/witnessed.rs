@@ -172,7 +172,7 @@ impl Authority {
             self.replica.memory.has_room_for_key_rows(2).then_some(()).ok_or(Problem::Full)?;
             let add =
                 |(user, it)| KeyStep::Add(KeyRow::Witnessed(caller, user), Some(Box::new(it)));
-            self.commit_keys(Command::KeyRows(news.into_iter().map(add).collect())).await?;
+            self.commit_head(caller, Command::KeyRows(news.into_iter().map(add).collect())).await?;
         }
         Ok(PeerFrame::Yes)
     }

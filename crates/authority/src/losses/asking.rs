@@ -87,6 +87,17 @@ impl<'a> Others<'a> {
         false
     }
 
+    /// Learns the chain that the named witness has of a group of this server's. It may be the standby itself,
+    /// and so have no lease to tell of. It is shown nothing, since it is no server of the group's.
+    pub async fn hear_named_witness(&self, Known { chain, .. }: &Known) {
+        let is_own = chain.current().server == self.authority.replica.config.key.public();
+        if let Some(witness) = self.authority.named_witness().filter(|_| is_own) {
+            let other = self.other(&witness);
+            let compare = || self.authority.compare((&other.link, Lane::Live), chain.group(), None);
+            self.insist(&other, compare).await;
+        }
+    }
+
     /// Whether the named witness has a lease for the group that this server has forgotten, with its
     /// standby. `None` if it does not say.
     pub async fn has_forgotten_lease(&self, chain: &Chain) -> Option<bool> {

@@ -41,6 +41,8 @@ pub struct Progress {
     pub witness: Option<PublicKey>,
     /// Whether that one knows of a later handoff.
     pub is_behind: bool,
+    /// Whether it has answered, and knows of no lease that this server may end.
+    pub is_disowned: bool,
     /// Whether that one's time agrees with this server's.
     pub is_time_agreed: bool,
 }
@@ -142,6 +144,7 @@ impl<'a> Fences<'a> {
             let Some(row) = row else { continue };
             let heard = table.heard(&replica.host, (row.id, authority_of(view, group)));
             progress.is_behind = row.standby.is_behind(&heard);
+            progress.is_disowned = row.standby.is_disowned(&heard);
             let fenced = match row.standby.fence(heard) {
                 Some(Fence::Authority) => {
                     progress.has_yielded = true;

@@ -200,7 +200,7 @@ impl Authority {
                 self.declare_loss(copy, Known { order: Some(order), ..known }, None).await,
             );
         }
-        replica.file(&known).await?;
+        replica.file_for_owner(&known).await?;
         // A rescue must end, or be cancelled, even if its caller has gone.
         let (authority, (send, outcomes)) = (self.clone(), oneshot::channel());
         replica.spawn(async move {
@@ -217,6 +217,7 @@ fn answer_owner(outcome: Reopening) -> Answer<()> {
     match outcome {
         Reopening::NoAnswer
         | Reopening::HandedOn
+        | Reopening::Disowned
         | Reopening::ForgottenStandby
         | Reopening::Twin
         | Reopening::Unfenced { .. }

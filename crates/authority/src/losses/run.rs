@@ -28,6 +28,8 @@ pub struct Run<'a> {
     risk: Risk,
     /// Whether the clock of the owner who gave the order agrees with this server's.
     is_time_agreed: bool,
+    /// Whether the command has named no group, so that its risk was weighed for none of them.
+    is_sweep: bool,
     others: Others<'a>,
     has_twin: OnceCell<bool>,
 }
@@ -35,7 +37,11 @@ pub struct Run<'a> {
 impl<'a> Run<'a> {
     pub fn new(authority: &'a Arc<Authority>, basis: Basis, risk: Risk) -> Self {
         let (others, has_twin) = (Others::new(authority), OnceCell::new());
-        Self { authority, basis, risk, is_time_agreed: false, others, has_twin }
+        Self { authority, basis, risk, is_time_agreed: false, is_sweep: false, others, has_twin }
+    }
+
+    pub fn sweeping(self, is_sweep: bool) -> Self {
+        Self { is_sweep, ..self }
     }
 
     pub fn ordered_at(self, clock: Time) -> Self {
@@ -131,6 +137,13 @@ impl<'a> Run<'a> {
                     }
                     !self.has_twin.get_or_init(|| authority.has_twin()).await
                 }
+                Step::Store
+                    if self.is_sweep
+                        && self.risk == Risk::Fork
+                        && self.others.has_forgotten_lease(&known.chain).await == Some(true) =>
+                {
+                    break Some(Reopening::ForgottenStandby);
+                }
                 Step::Store => match authority.store_loss(&copy, &known).await {
                     Ok(chain) => stored.replace(chain).is_none(),
                     Err(refusal) => break Some(refusal),
@@ -149,6 +162,13 @@ impl<'a> Run<'a> {
                         && fence.is_some_and(|it| it.0.is_behind) =>
                 {
                     break Some(Reopening::HandedOn);
+                }
+                // Its dismissal would have ended the order that was signed ahead.
+                Step::Declare | Step::Refuse(Refusal::Unfenced)
+                    if matches!(self.basis, Basis::Ahead(_))
+                        && fence.is_some_and(|it| it.0.is_disowned && !it.0.is_fenced()) =>
+                {
+                    break Some(Reopening::Disowned);
                 }
                 Step::Declare => {
                     let Some((progress, keys_by, left)) = fence else {
@@ -190,7 +210,7 @@ impl<'a> Run<'a> {
         let copy = replica.shard(group).view().stopped(group).cloned();
         let Some((copy, known)) = copy.zip(replica.known(group)) else { return false };
         let needed = self.own_standby(&known);
-        self.others.ask(&copy, &known, needed).await
+        join(self.others.ask(&copy, &known, needed), self.others.hear_named_witness(&known)).await.0
     }
 
     /// The standby of a group of this server's, which must itself store its dismissal. The disks may be from

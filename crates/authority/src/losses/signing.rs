@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use super::grounds::lacks_settlement;
 use crate::key_logs::LOST_KEYS_MAX;
-use crate::rollback::begin_ticks;
+use crate::rollback::begin_firm_ticks;
 use crate::{Authority, Reopening};
 
 /// What a standby's loss goes by.
@@ -117,8 +117,8 @@ impl Authority {
     async fn propose_loss(self: &Arc<Self>, chain: &Chain, command: &Command) -> Reopening {
         let (group, tenure) = (chain.group(), chain.current());
         // Machines that replace these must have begun their ticks later, however soon that is.
-        let run = || u64::from_le_bytes(std::array::from_fn(|index| tenure.record.0[index]));
-        if begin_ticks(&self.replica, run).await.is_err() {
+        let run = u64::from_le_bytes(std::array::from_fn(|index| tenure.record.0[index]));
+        if begin_firm_ticks(&self.replica, run).await.is_err() {
             return Reopening::Unsaved;
         }
         if matches!(self.replica.shard(group).propose(command).await, Ok(Outcome::Done)) {

@@ -60,7 +60,7 @@ impl Authority {
         groups.dedup();
         groups.retain(|group| named.is_none_or(|it| it == *group));
         let basis = if is_forced { Basis::Filed } else { Basis::Own };
-        Ok(Run::new(self, basis, risk).go_on(groups).await)
+        Ok(Run::new(self, basis, risk).sweeping(named.is_none()).go_on(groups).await)
     }
 
     /// Rescues each group of `server` whose owner has signed that ahead, and says what became of all that

@@ -161,7 +161,7 @@ impl Client {
     }
 
     /// Closes the user's account at their home, which frees `handle` and drops their list of groups. With
-    /// a vault it takes the phrase, and the home keeps their key if it has been replaced, or the way to their next home.
+    /// a vault it takes the phrase, and the home keeps their public key, and later the way to their next home.
     pub async fn unregister(&self, handle: &str) -> Result<(), Error> {
         let (user, keyring) = (self.user(), self.keyring());
         if let Some((home, phrase)) = self.options().home.as_ref().zip(keyring.phrase()) {

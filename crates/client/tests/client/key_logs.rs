@@ -395,7 +395,7 @@ fn a_home_tells_a_former_one_of_a_move_that_it_was_down_for() {
 }
 
 #[test]
-fn a_home_forgets_a_user_who_leaves_unless_it_has_to_end_a_key() {
+fn a_home_keeps_the_head_of_a_user_who_leaves_since_it_may_have_to_end_a_key() {
     for is_replaced_first in [false, true] {
         run(async move {
             let world = Federation::new(Policy::Full).await;
@@ -407,7 +407,7 @@ fn a_home_forgets_a_user_who_leaves_unless_it_has_to_end_a_key() {
             laptop.unregister("eve").await.unwrap();
             // Only a home that has a vault tells a replacement that the user has left.
             let next = laptop.replacement(&[]).await;
-            assert_eq!(next.is_ok(), is_replaced_first, "{:?}", next.err());
+            assert!(next.is_ok(), "{:?}", next.err());
         });
     }
 }

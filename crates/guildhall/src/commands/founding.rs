@@ -69,7 +69,11 @@ pub async fn found(
     }
     let group = account.open(client, group.id(), || group)?;
     account.name_group(name, 0);
-    group.create(name, history).await.map_err(|it| repeat(Failure::from(it).after_change()))?;
+    group.create(name, history).await.map_err(|error| match error {
+        // No repeat gets past it, and the server drops a group that has no commit.
+        Error::Blocked { .. } => error.into(),
+        _ => repeat(Failure::from(error).after_change()),
+    })?;
     // Until the group is saved, only the charter leads to it.
     if let Err(failure) = account.save().and_then(|()| founding.end(&account.store)) {
         account.output.warn(format_args!("the founding is not noted as done: {}", failure.cause));

@@ -63,6 +63,9 @@ impl Reopen {
             0 if groups.is_empty() && self.from.is_some() => {
                 output.note("This is the standby of no group of that server.")
             }
+            0 if groups.is_empty() && self.group.is_some() => {
+                output.note("That group is not held here.")
+            }
             0 if groups.is_empty() => output.note("No group is held."),
             0 => {}
             _ => output.warn(format_args!("reopened {reopened} of {}; {UNDONE}", groups.len())),
@@ -87,6 +90,10 @@ fn explain(outcome: &Reopening) -> (String, Option<&'static str>) {
         }
         Reopening::Elsewhere { server } => (format!("has gone on at {}", short(server)), None),
         Reopening::HandedOn => ("has been handed on, as its witness says".into(), None),
+        Reopening::Disowned => held(
+            "its witness has answered, and does not know this server as its standby: it was probably dismissed",
+            "ask each owner, who can still run `guildhall rescue GROUP --risk-fork` if it was not",
+        ),
         Reopening::NeedsOwner { owner } => held(
             &format!("it needs the order of its owner, {owner}"),
             "ask each owner to run `guildhall group reopen GROUP`, or `guildhall rescue GROUP` if it has a standby",
@@ -109,7 +116,7 @@ fn explain(outcome: &Reopening) -> (String, Option<&'static str>) {
         ),
         Reopening::ForgottenStandby => held(
             "its witness knows of a standby that was named after this copy, and may have rescued it",
-            "ask each owner to run `guildhall rescue GROUP`; or add --risk-fork, if that standby is off for good",
+            "ask each owner to run `guildhall rescue GROUP`; or name the group and add --risk-fork, if that standby is off for good",
         ),
         Reopening::Twin => held(
             "another server with this one's key is running, as its witnesses show",

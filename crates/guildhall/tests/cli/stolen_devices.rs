@@ -197,7 +197,8 @@ fn a_replaced_key_joins_and_founds_nothing_at_a_server_that_has_heard_of_it() {
     bob.ada.ok(&create("Other"));
     for line in [format!("join {}", bob.ada.invite("Other")), create("Own")] {
         let (code, _, errors) = thief.run(&line, b"");
-        assert!(code != 0 && errors.contains("has been replaced"), "K430: {line}: {errors}");
+        let is_refused = code == Kind::Refused as i32 && errors.contains("has been replaced");
+        assert!(is_refused, "K430: {line}: {errors}");
         bob.laptop.ok(&line);
     }
 }

@@ -23,7 +23,14 @@ impl Sequencer<'_> {
         {
             let (deadline, entry) = (self.time.saturating_add(LIFETIME_S), mark(stream, account));
             let row = Refused { deadline, entry, refusal: Refusal::AlreadyMember, account };
-            Arc::make_mut(&mut self.group.tenure).refusals.note(row, most, self.time);
+            let refusals = &mut Arc::make_mut(&mut self.group.tenure).refusals;
+            if refusals.note(row, most, self.time) == Refusal::Unsettled
+                && self.rules.has(Rule::MarksAlwaysFit)
+            {
+                // It outdates all that the earlier ones do, so each stream takes one row more at most.
+                (self.time..deadline).for_each(|earlier| refusals.remove((earlier, entry)));
+                refusals.insert(row);
+            }
         }
     }
 

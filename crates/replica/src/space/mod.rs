@@ -163,6 +163,19 @@ impl Space {
         self.book_leaving(floor, None, bytes).await
     }
 
+    /// Books a command that ends a key. On a full disk, each `payer` has a little of the reserve for those.
+    pub async fn book_remedy(
+        &self,
+        payer: (GroupId, PublicKey),
+        bytes: usize,
+    ) -> Result<Booking<'_>, Problem> {
+        if let Ok(booking) = self.book(Floor::Additions, bytes).await {
+            return Ok(booking);
+        }
+        self.admit(payer, bytes, self.own().reserve_bytes / 256)?;
+        self.book(Floor::Members, bytes).await
+    }
+
     async fn book_leaving(
         &self,
         floor: Floor,
@@ -226,12 +239,17 @@ impl Space {
     ) -> Result<(), Problem> {
         let reserve = self.own().reserve_bytes;
         let allowance = match group.member(&user).map(|member| member.role) {
-            Some(Role::Owner) => reserve / 64,
+            Some(Role::Owner) => return self.admit_owner((group.id().group, user), bytes),
             Some(Role::Moderator) if self.has_room(Floor::Moderators) => reserve / 128,
             Some(Role::Member) if self.has_room(Floor::Members) => reserve / 2048,
             _ => return Err(self.refuse()),
         };
         self.admit((group.id().group, user), bytes, allowance)
+    }
+
+    /// The same for a group's owner, whom a copy's roster may lack.
+    pub fn admit_owner(&self, owner: (GroupId, PublicKey), bytes: usize) -> Result<(), Problem> {
+        self.admit(owner, bytes, self.own().reserve_bytes / 64)
     }
 
     /// Counts `bytes` against an author's allowance, if the server is full for their group.

@@ -223,6 +223,12 @@ impl<W: Clone + PartialEq> Standby<W> {
         self.terms.witnesses().any(|it| heard(Party::Witness(it)).is_some_and(refuses))
     }
 
+    /// Whether each witness has answered, and backs no lease. So it does once it has stored a dismissal.
+    pub fn is_disowned(&self, heard: impl Fn(Party<&W>) -> Option<Heard<W>>) -> bool {
+        let disowns = |it| self.words(heard(Party::Witness(it))).is_some_and(|(_, binds)| !binds);
+        self.witnesses().is_some_and(|mut all| all.all(disowns))
+    }
+
     /// What the rescue that is under way has been promised so far.
     pub fn fence(&self, heard: impl Fn(Party<&W>) -> Option<Heard<W>>) -> Option<Fence> {
         let attempt = self.attempt?;

@@ -161,10 +161,13 @@ pub async fn small_home(scene: &Scene) -> Site {
 
 /// Another program takes the disk of `home` below its reserve.
 pub async fn fill(home: &Site) {
-    let disk = home.node(0).disk().mount();
-    let ballast = disk.create("/ballast".as_ref()).unwrap();
-    ballast.append(&vec![0; (29 << 20) - home.disk_bytes()]).unwrap();
-    ballast.sync().and_then(|()| disk.sync_dir("/".as_ref())).unwrap();
+    let bytes = (29 << 20) - home.disk_bytes() / home.replicas().len();
+    home.each(|node| {
+        let disk = node.disk().mount();
+        let ballast = disk.create("/ballast".as_ref()).unwrap();
+        ballast.append(&vec![0; bytes]).unwrap();
+        ballast.sync().and_then(|()| disk.sync_dir("/".as_ref())).unwrap();
+    });
     within(seconds(60), "the home is full", || home.status(0).disk.is_full).await;
 }
 

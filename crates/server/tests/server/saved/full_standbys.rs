@@ -76,3 +76,16 @@ fn a_full_standby_takes_the_purge_of_a_moderator_who_has_joined_since() {
         assert_eq!(standby.files_with(b"SECRET"), []);
     });
 }
+
+/// K2655
+#[test]
+fn a_standby_that_is_down_to_its_reserve_takes_the_owners_rescue() {
+    run(async {
+        let (scene, standby) = scene_with_standby_of(32).await;
+        let _witness = crate::one_history::starts::add_witness(&scene, "home").await;
+        sleep(seconds(30)).await;
+        crate::reachable::moves::fill(&standby).await;
+        scene.first.crash_all();
+        scene.owner.rescue(None).await.unwrap();
+    });
+}

@@ -6,6 +6,7 @@ use guildhall_server::Config;
 use guildhall_testhost::World;
 
 use crate::harness::*;
+use crate::reachable::moves::small_home;
 
 fn naming(name: &str, replicas: usize, witness: &Site) -> Config {
     Config { witness: Some(witness.hint()), ..config(name, replicas) }
@@ -120,4 +121,91 @@ fn a_home_with_no_group_takes_its_keys_back() {
             );
         });
     }
+}
+
+async fn assert_cannot_join(scene: &Scene, home: &Site) {
+    let joined = device(scene, "thief", Some(home)).join(&scene.link, &View::default()).await;
+    assert!(joined.is_err(), "the old key joins");
+}
+
+async fn registered(scene: &Scene, home: &Site) -> Client {
+    let eve = device(scene, "eve", Some(home));
+    eve.register("eve").await.unwrap();
+    eve.deposit("eve", &[]).await.unwrap();
+    eve
+}
+
+/// K2653
+#[test]
+fn a_home_at_which_the_account_was_closed_still_ends_the_keys_that_name_it() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (former, next) = (scene.home("former").await, scene.home("next").await);
+        registered(&scene, &former).await.unregister("eve").await.unwrap();
+        let eve = registered(&scene, &next).await;
+        let moved = Options { former_homes: vec![former.hint()], ..eve.options().clone() };
+        assert_eq!(eve.with_options(moved).tell_former_homes().await, []);
+        replace(&eve, &[]).await;
+        assert_cannot_join(&scene, &former).await;
+    });
+}
+
+/// Another program takes the disk just below its reserve.
+async fn fill(site: &Site) {
+    let disk = site.node(0).disk().mount();
+    let ballast = disk.create("/ballast".as_ref()).unwrap();
+    while !site.status(0).disk.is_full {
+        ballast.append(&vec![0; 256 << 10]).unwrap();
+        ballast.sync().and_then(|()| disk.sync_dir("/".as_ref())).unwrap();
+        sleep(seconds(11)).await;
+    }
+}
+
+/// K2654
+#[test]
+fn a_full_home_takes_a_replacement() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = small_home(&scene).await;
+        let eve = registered(&scene, &home).await;
+        fill(&home).await;
+        let Recovered { client, groups, .. } = eve.replacement(&[]).await.unwrap();
+        assert_eq!(client.announce_keys(&groups).await.home, None);
+        assert_cannot_join(&scene, &home).await;
+    });
+}
+
+/// K2654
+#[test]
+fn a_full_witness_keeps_a_replacement_and_a_full_home_takes_it_back() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        for node in ["witness:0", "home:0"] {
+            scene.world.node(node).disk().set_capacity("/", 32 << 20);
+        }
+        let witness = scene.home("witness").await;
+        let home = scene.site_with(naming("home", 1, &witness)).await;
+        let eve = registered(&scene, &home).await;
+        fill(&home).await;
+        fill(&witness).await;
+        let disks = home.back_up();
+        replace(&eve, &[]).await;
+        sleep(seconds(11)).await;
+        home.restore(&disks).await;
+        sleep(seconds(11)).await;
+        assert_cannot_join(&scene, &home).await;
+    });
+}
+
+/// K2657
+#[test]
+fn a_founding_by_a_replaced_key_is_refused_for_good() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.home("home").await;
+        replace(&registered(&scene, &home).await, &[]).await;
+        let thief = device(&scene, "thief", Some(&home));
+        let founded = thief.found(&scene.first.hint(), "Own", Policy::Full).await.err();
+        assert!(matches!(founded, Some(guildhall_client::Error::Blocked { .. })), "{founded:?}");
+    });
 }

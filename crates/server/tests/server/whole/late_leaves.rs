@@ -72,3 +72,23 @@ fn strangers_who_leave_share_one_allowance() {
         assert_eq!(leave(257).await, Some(Refusal::NotMember));
     });
 }
+
+/// K782
+#[test]
+fn a_member_who_has_used_up_their_refusals_still_outdates_a_leave() {
+    lift_quotas();
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let member = scene.member().await;
+        let leave = member.group.sign(scene.stream, Content::Leave).await.unwrap();
+        let ban = || Content::Ban { user: scene.owner.client().user() };
+        for _ in 0..1024 {
+            let refused = member.group.sign(scene.stream, ban()).await.unwrap();
+            member.group.submit(vec![refused]).await.unwrap();
+        }
+        let phone = scene.device(&member.key, Options::default()).group;
+        phone.join(&scene.link, &View::default()).await.unwrap();
+        _ = scene.owner.submit(vec![leave]).await;
+        assert!(phone.snapshot().await.is_ok(), "a late leave has undone a join");
+    });
+}
