@@ -32,6 +32,30 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: '{{ $labels.instance }} has groups with rival branches. See "A disputed group" in the manual.'
+      - alert: GuildhallGroupsStranded
+        expr: guildhall_stranded_groups > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: '{{ $labels.instance }} has released groups to a server that does not serve them. See "A handoff that lost a server" in the manual.'
+      - alert: GuildhallEmptied
+        expr: guildhall_emptied == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: '{{ $labels.instance }} began on empty disks, but has run before. Mount its volumes.'
+      - alert: GuildhallWitnessUnreached
+        expr: guildhall_unreached_witnesses > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: '{{ $labels.instance }} cannot reach a witness, for which the next start of all replicas would wait. `guildhall status` says which.'
+      - alert: GuildhallStoppedCopy
+        expr: guildhall_stopped_copies > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: '{{ $labels.instance }} keeps a stopped copy of a group that has gone on. `guildhall status` names it.'
       - alert: GuildhallLogDiverged
         expr: guildhall_diverged_logs > 0
         labels: { severity: critical }

@@ -41,5 +41,7 @@ To wait whenever another log serves would hold each request of a log that is stu
 | 900 ms | 1 of 10 with four logs, and 2 of 16 with eight |
 | 1,400 ms | 2 of 16, with eight |
 
-The client sent each of those 9 or 10 times, and all 32 writes with eight logs got their receipts. The frames were not traced: the likely cause is a log that returns over a second after the others.
+The client sent each of those 9 or 10 times, and all 32 writes with eight logs got their receipts.
+A later try waited up to 5 s, for as long as no fellow served that log either. Of 200 seeds with eight logs and 900 ms, 13 still failed, so it was not kept.
+Two of those were traced. The log comes back under its old leader, and the write goes in. About 100 ms later a third replica raises the term, and with such disks the election takes 3 to 4 s, which fails the write. So no wait before the proposal can mend it.
 A longer wait would also hold joins at a replica that has just restarted, which another could serve, so it was left. The expected failure is `…_slow_disks_keep_the_logs_seconds_apart`.

@@ -14,4 +14,4 @@ It then unseated a leader that was only slow, and the callers who were refused m
 | One | 1 of 6 |
 | **One, and one trial at a time** | 0 of 12 |
 
-The test now has three lengths of pause. While the round trip between replicas is over 3 s, they still serve nobody.
+The test now has three lengths of pause. While the round trip between replicas is over 3 s, they still serve nobody. That is **open**, and not traced. The expected failure is `replicas_that_are_four_seconds_apart_still_take_a_write`.

@@ -32,6 +32,8 @@ impl Authority {
         let (authority, own) = (self.clone(), shard.clone());
         self.replica.spawn(async move { authority.promises.follow(own).await });
         if shard.log.status().number == 0 {
+            self.replica.spawn(crate::named_witness::follow_witness(self.clone()));
+            self.replica.spawn(crate::named_witness::dismiss_witnesses(self.clone()));
             self.replica.spawn(crate::key_logs::keep_up(self.clone()));
             self.replica.spawn(crate::key_logs::tell_former_homes(self.clone()));
             self.replica.spawn(crate::key_logs::keep_leaving(self.clone()));
@@ -145,6 +147,7 @@ impl Authority {
             }
             ReplicaRequest::HasStarted => self.tell_start().await,
             ReplicaRequest::Leases { server, round } => leases::relay(&self, server, round).await,
+            ReplicaRequest::Namings => PeerFrame::Namings(self.namings.all()),
             ReplicaRequest::SpreadKeys => self.await_key_readers().await,
             ReplicaRequest::HasInquired { log } => {
                 let has_ended =
@@ -224,6 +227,10 @@ impl Authority {
                 handoff::fits(&self.tenure(tenure), caller, attempt, (bytes, footprint)).await?
             }
             PeerRequest::Runs { tick } => self.keep_run(caller, tick).await?,
+            PeerRequest::NoMoreRuns => {
+                self.namings.note(caller, false);
+                PeerFrame::Yes
+            }
             PeerRequest::Addresses { card } => self.take_addresses(caller, card).await?,
             PeerRequest::Cards { tenures, card } => self.sift_cards(caller, tenures, card).await?,
             PeerRequest::Card { tenure, card } => {

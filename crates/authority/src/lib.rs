@@ -27,6 +27,7 @@ mod leases;
 mod local_tenure;
 mod losses;
 mod moment;
+mod named_witness;
 mod openings;
 mod outcomes;
 mod peers;

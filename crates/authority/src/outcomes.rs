@@ -40,6 +40,8 @@ pub enum Reopening {
     OneReplica,
     /// A disk does not give some of its history, or no fellow has said yet whether it has that.
     Unreadable,
+    /// This server's operator has blocked it or its owner, so a rescue would only stop it.
+    Blocked,
     /// Neither its server nor its `witness`, if it has one, has promised that that server stops signing.
     Unfenced { witness: Option<PublicKey> },
 }

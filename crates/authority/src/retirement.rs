@@ -30,6 +30,9 @@ pub struct Retirement {
     pub unanswered: Vec<(GroupId, PublicKey)>,
     /// It may have forgotten a group, whose authority can be away for any time.
     pub was_restored: bool,
+    /// The servers whose next start would wait for it, each with the seconds since its last run came.
+    #[serde(default)]
+    pub witness_of: Vec<(PublicKey, u64)>,
 }
 
 impl Authority {
@@ -57,6 +60,8 @@ impl Authority {
             .buffered(GROUPS_AT_ONCE);
         let mut retirement = Retirement { held: held.into_iter().collect(), ..<_>::default() };
         retirement.was_restored = views[0].was_restored();
+        let naming = self.naming_servers().await.into_iter();
+        retirement.witness_of = naming.map(|(server, age)| (server, age.as_secs())).collect();
         for (group, answer) in answers.collect::<Vec<_>>().await {
             match answer {
                 Ok(dependents) if dependents == Dependents::default() => {}

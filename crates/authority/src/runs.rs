@@ -70,9 +70,7 @@ pub async fn keep_ticking(authority: &Authority, run: &OnceLock<u64>) {
 impl Authority {
     /// Those that the log lists, and the one that the operator names, who knows its addresses best.
     fn run_witnesses(&self) -> (Witnesses, Option<Hint>) {
-        let own = self.replica.config.key.public();
-        let named = self.replica.policy().witness.clone().filter(|it| it.server != own);
-        (self.replica.shards[0].view().witnesses.clone(), named)
+        (self.replica.shards[0].view().witnesses.clone(), self.named_witness())
     }
 
     pub(crate) fn all_run_witnesses(&self) -> Vec<Hint> {
@@ -179,6 +177,7 @@ impl Authority {
             }
             Some(tick) if first.view().ticks.witnessed.has_room_for(&caller) => {
                 first.propose(&Command::Witnessed(vec![tick])).await?;
+                self.namings.note(caller, true);
             }
             Some(_) => return Err(Problem::Full.into()),
             None => first.log.confirm().await?,

@@ -11,6 +11,7 @@ use guildhall_replica::Shard;
 use imbl::OrdMap;
 
 use crate::Authority;
+use crate::leases::addresses_now;
 use crate::witnesses::{possible_rivals, predecessor_of, witnesses_of};
 
 /// Groups that each look takes in turn though they have not changed, since invites end with time.
@@ -155,8 +156,10 @@ fn chains_of(authority: &Authority, group: &Group) -> Vec<(Hint, Arc<Chain>)> {
         );
     };
     // A standby whose disks went back takes its source's word on erased circles, once that shows it.
+    let view = replica.shard(tenure.id.group).view();
+    let source = tenure.source().filter(|_| tenure.last_cut().is_some());
     add(
-        tenure.source().filter(|_| tenure.last_cut().is_some()).into_iter().collect(),
+        source.map(|it| addresses_now(&view, tenure.id.group, it)).into_iter().collect(),
         &tenure.chain,
     );
     if let Some(stored) = authority.stored_loss(tenure.id.group).filter(|it| it.may_be_filed) {

@@ -34,8 +34,8 @@ pub trait LocalAuthority: Send + Sync + 'static {
     fn submit(&self, id: TenureId, submit: Submit, wanted: Wanted) -> BoxFuture<'static, Answer>;
 }
 
-/// Ends when a hint has answered, and is cancelled when it has had its time.
-pub(crate) type Asking = Shared<oneshot::Receiver<()>>;
+/// Whether a hint has answered in its time. It is cancelled if the sibling that was to ask is silent.
+pub(crate) type Asking = Shared<oneshot::Receiver<bool>>;
 
 /// One replica or front, as the home of its server's users.
 pub struct Home {

@@ -39,7 +39,8 @@ impl Home {
     pub(crate) async fn inquire(self: &Arc<Self>, user: PublicKey, inquiry: Inquiry) -> Answer<()> {
         let own = &self.base.place();
         let owner = own.owner_of(inquiry.group).into();
-        for asker in (0..own.replicas.len()).cycle().skip(owner).take(own.replicas.len().min(2)) {
+        let mut tries_left = 2;
+        for asker in (0..own.replicas.len()).cycle().skip(owner).take(own.replicas.len()) {
             let sibling = Some(asker).filter(|asker| *asker != own.replica);
             let shared = self.asking.lock().get(&inquiry.question(sibling)).cloned();
             let asking = match shared {
@@ -51,7 +52,12 @@ impl Home {
                     self.inquire_by(sibling, inquiry.clone(), dials)
                 }
             };
-            if asking.await.is_ok() {
+            match asking.await {
+                Ok(true) => break,
+                Ok(false) => tries_left -= 1,
+                Err(_) => {}
+            }
+            if tries_left == 0 {
                 break;
             }
         }
@@ -63,7 +69,7 @@ impl Home {
     pub(crate) async fn inquire_for_sibling(self: &Arc<Self>, inquiry: Inquiry) -> Frame {
         let group = inquiry.group;
         let dials = self.sibling_dials.take(PublicKey::ZERO, inquiry.dials()).await;
-        if self.inquire_by(None, inquiry, dials).await.is_err() {
+        if self.inquire_by(None, inquiry, dials).await != Ok(true) {
             return Frame::Renew;
         }
         let part = self.base.directory.known(group).map(|known| self.base.chain_part(&known, 0));
@@ -117,8 +123,9 @@ impl Home {
                     let _ = home.base.directory.hear(hint.server, group, part).await;
                 }
                 match answer {
-                    None | Some(Frame::Renew) => drop(done),
-                    Some(_) => _ = done.send(()),
+                    None if sibling.is_some() => drop(done),
+                    None | Some(Frame::Renew) => _ = done.send(false),
+                    Some(_) => _ = done.send(true),
                 }
                 sleep_until(until).await;
                 home.asking.lock().remove(&question);

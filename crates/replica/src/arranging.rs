@@ -29,7 +29,8 @@ pub enum ArrangeError {
     Shrinks,
     /// The tables of a config have moved up, most likely.
     #[error(
-        "{address} is replica {was}, and would become replica {now}: give each table its `number`"
+        "{address} is replica {was}, and would become replica {now}: give each table its `number`. \
+         A host that was rebuilt at the same address keeps its number, and starts on an empty disk"
     )]
     Renumbered {
         /// The replica's address.

@@ -59,6 +59,12 @@ impl Lineup {
         self.voters.iter().all(|voters| voters.contains(&replica))
     }
 
+    /// Whether `replica` votes in no log, and is not meant to.
+    pub fn is_learner(&self, replica: usize) -> bool {
+        self.members.get(&replica).is_none_or(|it| it.duty != Duty::Voter)
+            && self.voters.iter().all(|voters| !voters.contains(&replica))
+    }
+
     /// How many voters a commit needs while none is voted out.
     pub(crate) fn full_majority(&self, voters: &BTreeSet<usize>) -> usize {
         let planned = self.members.values().filter(|it| it.duty == Duty::Voter).count();

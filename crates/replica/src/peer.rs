@@ -155,6 +155,8 @@ pub enum PeerRequest {
     KeepKeysFor { standby: PublicKey, keys: Vec<(PublicKey, guildhall_protocol::Certificate)> },
     /// By that standby: which has this authority left for me, from this user on?
     KeptKeysOf { authority: PublicKey, first: PublicKey },
+    /// By a server, to the witness that it used to name.
+    NoMoreRuns,
 }
 
 #[doc(hidden)]
@@ -183,7 +185,7 @@ pub enum ReplicaRequest {
     Block { tenure: TenureId, stream: StreamId, index: u64 },
     /// Has this replica activated the tenure?
     Holds { tenure: TenureId },
-    /// Where does this replica stand in that log? `No` unless all its logs are whole, and its own.
+    /// Where does this replica stand in that log? `No` unless that is whole and its own, as are all in which it votes.
     Standing { log: u8 },
     /// The latest digests of the state of one log.
     Digests { log: u8 },
@@ -229,6 +231,8 @@ pub enum ReplicaRequest {
     Replicas,
     /// The asker has applied commands, up to this time, that its leader lacks. `Yes` once the groups are held.
     WentBack { shown: Time },
+    /// Which servers have told this replica that it is their witness, or no longer is?
+    Namings,
 }
 
 /// The answer to a [`PeerRequest`] or a [`ReplicaRequest`], unless that is a redirect or a problem.
@@ -329,6 +333,16 @@ pub enum PeerFrame {
         later: Vec<u16>,
     },
     Replicas(crate::Addresses),
+    Namings(Vec<Naming>),
+}
+
+/// What another server has last told a witness's replica.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[doc(hidden)]
+pub struct Naming {
+    pub server: PublicKey,
+    pub age: Duration,
+    pub names_this: bool,
 }
 
 /// How a vouch's leaves differ from those that the receiver holds. With no `removed`, all of them or a page.
@@ -497,9 +511,11 @@ fn answers(reply: Reply) -> BoxStream<'static, PeerFrame> {
     stream::unfold(Frames::new(reply, FRAME_BYTES_MAX).skipping(Frame::is_skipped), next).boxed()
 }
 
-/// Whether every fellow replica answers `request` with a yes.
-pub async fn all_replicas_say(host: &Host, config: &Config, request: &ReplicaRequest) -> bool {
-    let answers = config.peers().map(|peer| ask_replica(host, config, peer, request));
+/// Whether every other replica that votes, or is meant to, answers `request` with a yes.
+pub async fn all_voters_say(host: &Host, config: &Config, request: &ReplicaRequest) -> bool {
+    let lineup = config.lineup();
+    let voters = config.peers().filter(|peer| !lineup.is_learner(*peer));
+    let answers = voters.map(|peer| ask_replica(host, config, peer, request));
     let answers = futures::future::join_all(answers).await;
     answers.iter().all(|answer| matches!(answer, Some(PeerFrame::Yes)))
 }

@@ -144,6 +144,9 @@ pub struct Unreached {
     pub addresses: Vec<String>,
     /// A home that is to be told of a handoff, or else the authority of a user's group.
     pub is_home: bool,
+    /// Or else the witness that this server names.
+    #[serde(default)]
+    pub is_witness: bool,
 }
 
 /// A group that is not simply being served.
@@ -284,6 +287,11 @@ impl Server {
         views.iter().all(|(_, census)| census.governed == 0) && views.iter().any(has_held)
     }
 
+    /// Whether it has a [`Status::awaited_witness`].
+    pub fn awaits_witness(&self) -> bool {
+        self.authority.awaited_witness().is_some()
+    }
+
     /// The replica's status.
     pub fn status(&self) -> Status {
         let logs: Vec<_> = self.replica.shards.iter().map(|shard| shard.status()).collect();
@@ -388,7 +396,15 @@ impl Server {
             BTreeSet::from_iter(shards.flat_map(|it| it.state.unreached_homes.lock().clone()));
         let authorities = self.home.unreached().into_iter().map(|hint| (hint, false));
         let all = authorities.chain(homes.into_iter().map(|hint| (hint, true)));
-        all.map(|(Hint { server, addresses }, is_home)| Unreached { server, addresses, is_home })
-            .collect()
+        let unreached = |(Hint { server, addresses }, is_home)| Unreached {
+            server,
+            addresses,
+            is_home,
+            is_witness: false,
+        };
+        let witness = self.authority.unreached_witness();
+        let witness =
+            witness.map(|hint| Unreached { is_witness: true, ..unreached((hint, false)) });
+        all.map(unreached).chain(witness).collect()
     }
 }

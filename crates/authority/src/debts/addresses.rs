@@ -14,6 +14,7 @@ use guildhall_replica::{Answer, Load, bad_request};
 use super::queues::Payment;
 use super::{Debt, Debts, Kind};
 use crate::Authority;
+use crate::leases::addresses_now;
 use crate::peers::Peer;
 
 /// One debt to each server, however many groups name it.
@@ -31,7 +32,9 @@ fn debts<'a, Hints: Iterator<Item = &'a Hint>>(
 
 /// A source follows only one step of a move at a time, so it is told before the next.
 pub fn to_sources(view: &View) -> Debts {
-    debts(view, |group| group.tenure.following.iter().map(|it| &it.source))
+    debts(view, |group| {
+        group.tenure.following.iter().map(|it| addresses_now(view, group.id().group, &it.source))
+    })
 }
 
 pub fn to_dependents(view: &View) -> Debts {

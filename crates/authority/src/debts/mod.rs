@@ -151,6 +151,9 @@ async fn lead(authority: Arc<Authority>, shard: Shard) {
             }
             _ = sweeps.tick() => {
                 let serial = replica.card().value.serial;
+                if told_serial.is_some_and(|told| told != serial) {
+                    searches.push(search(&shard, addresses::to_sources));
+                }
                 if told_serial.replace(serial) != Some(serial) {
                     searches.push(search(&shard, addresses::to_dependents));
                 }

@@ -45,7 +45,7 @@ impl Authority {
         let _ticket = replica.admission.admit(vec![Load::Errands])?;
         if let Some(chain) = self.chain_before(&amendment).await? {
             let consent = match &hint {
-                Some(hint) => self.ask_consent(hint, &chain, &amendment).await,
+                Some(hint) => self.ask_consent(hint, &chain, &amendment).await?,
                 None => None,
             };
             if consent.is_some() == hint.is_some() {
@@ -64,13 +64,16 @@ impl Authority {
         hint: &Hint,
         chain: &Chain,
         amendment: &Signed<Amendment>,
-    ) -> Option<Signature> {
+    ) -> Answer<Option<Signature>> {
         let (records, amendment) = (chain.records().to_vec(), amendment.clone());
         let request = PeerRequest::Consent { records, amendment }.to_bytes();
         let standby = Peer::new(&self.replica, hint);
-        match standby.hear((Route::Server, Lane::Live), request, WAIT_LIMIT).await? {
-            Heard::Peer(PeerFrame::Consent(signature)) => Some(signature),
-            _ => None,
+        match standby.hear((Route::Server, Lane::Live), request, WAIT_LIMIT).await {
+            Some(Heard::Peer(PeerFrame::Consent(signature))) => Ok(Some(signature)),
+            Some(Heard::Peer(PeerFrame::No)) => Err(bad_request(
+                "that server keeps a rival branch, and its `guildhall status` says how to end that",
+            )),
+            _ => Ok(None),
         }
     }
 

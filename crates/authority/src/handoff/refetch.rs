@@ -42,7 +42,8 @@ async fn fetch(replica: &Arc<Replica>, id: TenureId, stream: StreamId, index: u6
     // A former server lacks the purges since.
     let holes = tenure.source().map(|_| state.archive.holes_written());
     let former = tenure.ancestry.keepers.last().map(|it| &it.hint);
-    let source = Peer::new(replica, tenure.counterpart().filter(|_| tenure.is_copy()).or(former)?);
+    let source = tenure.counterpart().filter(|_| tenure.is_copy()).or(former)?;
+    let source = Peer::new(replica, crate::leases::addresses_now(&state.view(), id.group, source));
     fetch_from(replica, (&source, holes), (id, stream), index).await
 }
 

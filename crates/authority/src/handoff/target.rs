@@ -12,7 +12,7 @@ use guildhall_protocol::{
     StreamId, Succession,
 };
 use guildhall_replica::peer::{
-    Extent, FOREIGN_LEAD_S_MAX, Lent, PeerFrame, ReplicaRequest, all_replicas_say,
+    Extent, FOREIGN_LEAD_S_MAX, Lent, PeerFrame, ReplicaRequest, all_voters_say,
 };
 use guildhall_replica::{Answer, COMMAND_BYTES, Floor, HeldRequest, Load, Ticket, bad_request};
 use tokio::time::Instant;
@@ -309,7 +309,7 @@ pub async fn settled(local: &LocalTenure) -> Answer<PeerFrame> {
     let (authority, request) = (&local.authority, ReplicaRequest::Holds { tenure: local.id });
     let _ticket = authority.replica.admission.admit(vec![Load::Errands])?;
     let settled = local.shard().view().has_kept(local.id)
-        && all_replicas_say(&authority.replica.host, &authority.replica.config, &request).await;
+        && all_voters_say(&authority.replica.host, &authority.replica.config, &request).await;
     Ok(if settled { PeerFrame::Yes } else { PeerFrame::No })
 }
 

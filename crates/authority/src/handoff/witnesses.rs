@@ -14,7 +14,7 @@ use guildhall_host::Lane;
 use guildhall_machine::{Phase, TenureState};
 use guildhall_protocol::{ChainPart, Frame, Hash, Hint, Problem, Request, VouchTree};
 use guildhall_replica::Shard;
-use guildhall_replica::peer::{ReplicaRequest, all_replicas_say};
+use guildhall_replica::peer::{ReplicaRequest, all_voters_say};
 use tokio::time::{Instant, timeout_at};
 
 use crate::moment::Moment;
@@ -35,7 +35,7 @@ pub async fn inquire(authority: Arc<Authority>, shard: Shard) {
     authority.listens_since.get_or_init(Instant::now);
     let tenures = Vec::from_iter(shard.view().groups.keys().map(|id| authority.tenure(*id)));
     let request = ReplicaRequest::HasInquired { log };
-    if !tenures.is_empty() && !all_replicas_say(&replica.host, &replica.config, &request).await {
+    if !tenures.is_empty() && !all_voters_say(&replica.host, &replica.config, &request).await {
         let first_witness = authority.first_witness(&shard);
         let ask = |local: LocalTenure| async move { local.hear_witnesses().await };
         stream::iter(tenures).for_each_concurrent(GROUPS_AT_ONCE, ask).await;
@@ -50,10 +50,13 @@ impl Authority {
     /// Whether requests may still be held for a successor's call.
     pub fn is_listening(&self) -> bool {
         let mut logs = self.inquiries.iter().zip(&self.replica.shards);
-        self.listens_since.get().is_none_or(|since| since.elapsed() < LISTENING)
-            && logs.any(|(inquiry, shard)| {
-                !inquiry.has_ended() && shard.view().groups.values().any(|it| it.tenure.governs())
-            })
+        // Its first call to the witness has not ended yet.
+        !self.has_say() && self.awaited_witness().is_none()
+            || self.listens_since.get().is_none_or(|since| since.elapsed() < LISTENING)
+                && logs.any(|(inquiry, shard)| {
+                    !inquiry.has_ended()
+                        && shard.view().groups.values().any(|it| it.tenure.governs())
+                })
     }
 
     /// What `witness` vouches for. One call serves all groups for a few seconds.
@@ -139,6 +142,7 @@ impl LocalTenure {
             return Some(replica.known(group).map(|known| replica.chain_part(&known, 0)));
         }
         let tenure = self.glance()?.group.tenure.clone();
+        let hint = &crate::leases::addresses_now(&self.shard().view(), group, hint).clone();
         let (known, last) = (tenure.chain.records().len() as u32, Some(tenure.chain.last()));
         let peer = Peer::new(replica, hint);
         let answer =

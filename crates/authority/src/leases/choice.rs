@@ -9,12 +9,6 @@ use crate::Authority;
 const HOMES_TRIED: usize = 4;
 
 impl Authority {
-    /// The witness in the config, unless that is this very server.
-    pub fn named_witness(&self) -> Option<Hint> {
-        let policy = self.replica.policy();
-        policy.witness.clone().filter(|it| it.server != policy.key.public())
-    }
-
     /// The named one. If there is none, or it is the standby, a home that
     /// is not `silent`: the owner's, or else the `present` one, or else a large one.
     pub(super) fn wanted_witness(

@@ -12,4 +12,4 @@ mod rows;
 mod signing;
 
 pub use self::calls::relay;
-pub use self::rows::{authority_of, follow_rows};
+pub use self::rows::{addresses_now, authority_of, follow_rows};

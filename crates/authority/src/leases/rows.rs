@@ -217,6 +217,11 @@ fn seat_of(chain: &Chain) -> Seat {
     own.last().map_or(0, |it| it.number)
 }
 
+/// `server`, at the addresses that it has last given if it governs `group`.
+pub fn addresses_now<'a>(view: &'a View, group: GroupId, server: &'a Hint) -> &'a Hint {
+    authority_of(view, group).filter(|it| it.server == server.server).unwrap_or(server)
+}
+
 /// Where a standby calls the server of `group`.
 pub fn authority_of(view: &View, group: GroupId) -> Option<&Hint> {
     let known = view.directory.get(&group)?;

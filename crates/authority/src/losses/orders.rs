@@ -222,9 +222,11 @@ fn answer_owner(outcome: Reopening) -> Answer<()> {
         | Reopening::Twin
         | Reopening::Unfenced { .. }
         | Reopening::Objections => Err(Problem::Stopped)?,
-        Reopening::OtherBranch | Reopening::Torn | Reopening::ChainFull | Reopening::OneReplica => {
-            Err(Problem::NotAllowed)?
-        }
+        Reopening::Blocked
+        | Reopening::OtherBranch
+        | Reopening::Torn
+        | Reopening::ChainFull
+        | Reopening::OneReplica => Err(Problem::NotAllowed)?,
         Reopening::Unsaved | Reopening::Unreadable => Err(Problem::Unavailable)?,
         Reopening::Disputed => {
             Err(bad_request("the group has a rival branch, which its owner must settle"))

@@ -77,6 +77,9 @@ impl Authority {
             let chains = view.directory.at(server).map(|it| &it.chain);
             for chain in chains.filter(|it| it.provisions().standby == Some(own)) {
                 match view.leases.rescue_ahead(chain) {
+                    _ if view.check_member(chain.group(), chain.owner()).is_err() => {
+                        outcomes.push((chain.group(), Reopening::Blocked));
+                    }
                     Some(_) => signed.push(chain.group()),
                     None => outcomes
                         .push((chain.group(), Reopening::NeedsOwner { owner: chain.owner() })),

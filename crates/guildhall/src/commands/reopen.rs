@@ -49,9 +49,11 @@ impl Reopen {
             |line, key: &_| operator::give::<Vec<(GroupId, Reopening)>>(line, key, order.clone());
         let (_, mut groups) = self.recipient.first_to_take("nothing was reopened", next, reopen)?;
         groups.sort_by_key(|(group, _)| *group);
+        // A group that is not rescued may well be served where it was.
+        let state = if self.from.is_some() { "not rescued" } else { "held" };
         let mut steps = BTreeMap::<_, usize>::new();
         for (group, outcome) in &groups {
-            let (words, step) = explain(outcome);
+            let (words, step) = explain(outcome, state);
             let mut value = json!(outcome);
             value["group"] = json!(group);
             output.done(value, format_args!("{group} {words}"));
@@ -77,13 +79,13 @@ impl Reopen {
         };
         let (left, kind): (usize, _) =
             (left, if reopened > 0 { Kind::PartlyDone } else { Kind::Refused });
-        Err(Failure::new(kind, format!("groups that are still held: {left}")).next(step))
+        Err(Failure::new(kind, format!("groups that are still {state}: {left}")).next(step))
     }
 }
 
-/// What became of a group, and the next step if it is still held.
-fn explain(outcome: &Reopening) -> (String, Option<&'static str>) {
-    let held = |why: &str, step| (format!("held: {why}"), Some(step));
+/// What became of a group, and the next step if it is still in that `state`.
+fn explain(outcome: &Reopening, state: &str) -> (String, Option<&'static str>) {
+    let held = |why: &str, step| (format!("{state}: {why}"), Some(step));
     match *outcome {
         Reopening::Reopened { loss, copied } => {
             (format!("reopened by loss {loss}, with all from before {}", timestamp(copied)), None)
@@ -145,6 +147,10 @@ fn explain(outcome: &Reopening) -> (String, Option<&'static str>) {
         Reopening::Unreadable => held(
             "some of its history cannot be read, and may not be lost",
             "repeat this once all three replicas serve, and `guildhall status` shows no failing disk",
+        ),
+        Reopening::Blocked => held(
+            "this server blocks it or its owner",
+            "leave it, or unblock it with `guildhall admin`, and repeat this",
         ),
         Reopening::Unsaved => held("the log may not have taken it", "repeat this"),
     }

@@ -35,7 +35,7 @@ impl Replicas {
         let (members, began) = (Config::load(&self.recipient.config)?.members(), Instant::now());
         if let Some(listed) = self.lost.iter().find(|it| members.contains_key(it)) {
             return Err(Failure::usage(format_args!("the config still lists replica {listed}"))
-                .next("take its table out, and give its replacement a new `number`"));
+                .next("if its address stays, just start it on an empty disk; otherwise take its table out, and give its replacement a new `number`"));
         }
         if !self.lost.is_empty() {
             let order = Order::GiveUp(self.lost.iter().copied().collect());
@@ -43,7 +43,7 @@ impl Replicas {
             self.recipient.tell_each(give_up)?.for_each(drop);
         }
         let arrange = |line, key: &_| operator::give(line, key, Order::Arrange(members.clone()));
-        let next = "see `guildhall status`, on a replica's host; if voters are lost for good, add --lost N";
+        let next = "see `guildhall status`, on a replica's host; the config must keep one of the present replicas; if voters are lost for good, add --lost N";
         let mut told = BTreeSet::new();
         loop {
             let answer =

@@ -7,7 +7,7 @@ use serde_json::json;
 use super::server::Recipient;
 use crate::failure::{Failure, Kind, Outcome};
 use crate::names::short;
-use crate::output::Output;
+use crate::output::{Output, span};
 use crate::serve::operator::{self, Order};
 
 const START_ALL: &str = "start the replicas, and see `guildhall status`, on a replica's host";
@@ -27,6 +27,8 @@ impl Retire {
         let (_, found) = self.recipient.first_to_take("no replica could tell", START_ALL, ask)?;
         let is_needed =
             !found.needed.is_empty() || !found.unanswered.is_empty() || found.was_restored;
+        let is_witness = !found.witness_of.is_empty();
+        let is_needed = is_needed || is_witness;
         let is_over = found.held.is_empty() && (self.anyway || !is_needed);
         let lead = if is_over { "STRANDED" } else { "owed" };
         let held = found.held.iter().map(|group| format!("still here: group {group}"));
@@ -36,23 +38,34 @@ impl Retire {
         let unanswered = found.unanswered.iter().map(|(group, server)| {
             format!("unknown: group {group}, whose authority {} gave no answer", short(server))
         });
+        let witnessed = found.witness_of.iter().map(|(server, age_s)| {
+            let age = span(*age_s as u32);
+            format!("{lead}: server {server}, which named this one as its witness {age} ago")
+        });
         let restored = found.was_restored.then(|| {
             "unknown: this server was restored, and may have forgotten groups of its users"
                 .to_owned()
         });
         let verdict = is_over.then(|| match is_needed {
             true => "Switched off, this server strands those listed.".to_owned(),
-            false => "This server is safe to switch off.".to_owned(),
+            false => {
+                "This server is safe to switch off. Any accounts that are left here end with it."
+                    .to_owned()
+            }
         });
         output.emit_lines(
             &found,
-            held.chain(needed).chain(unanswered).chain(restored).chain(verdict),
+            held.chain(needed).chain(witnessed).chain(unanswered).chain(restored).chain(verdict),
         )?;
         if !found.held.is_empty() {
             return Err(Failure::new(Kind::Refused, "this server still has groups").next(
                 "have each owner run `guildhall handoff GROUP SERVER`; `guildhall status` shows \
                  what keeps a copy here",
             ));
+        }
+        if is_witness && !is_over {
+            return Err(Failure::new(Kind::Refused, "other servers cannot start without this witness")
+                .next("have their operators name another `witness`, and repeat this; if those servers are gone, add --anyway"));
         }
         is_over.then_some(()).ok_or_else(|| {
             Failure::new(Kind::Refused, "members may still need this server to find their groups")

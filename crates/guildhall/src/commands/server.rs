@@ -15,7 +15,7 @@ use crate::config::{Address, Allowed, Config, Draft, DraftReplica, FILE_NAME, Wh
 use crate::failure::{Failure, Kind, Outcome};
 use crate::files;
 use crate::output::Output;
-use crate::serve::line::{Line, Patience};
+use crate::serve::line::{Line, Patience, Untaken};
 use crate::serve::operator::{self, Matter};
 
 #[derive(clap::Subcommand)]
@@ -227,20 +227,23 @@ impl Recipient {
         &self,
         refused: &str,
         next: &str,
-        tell: impl Fn(Line, &SecretKey) -> Result<T, String>,
+        tell: impl Fn(Line, &SecretKey) -> Result<T, Untaken>,
     ) -> Outcome<(usize, T)> {
-        let mut reasons = Vec::new();
+        let (mut reasons, mut may_have_begun) = (Vec::new(), false);
         for (replica, answer) in self.tell_each(tell)? {
             match answer? {
                 Ok(answer) => {
                     self.taker.set(replica);
                     return Ok((replica, answer));
                 }
-                Err(reason) => reasons.push(format!("replica {replica}: {reason}")),
+                Err(reason) => {
+                    may_have_begun |= matches!(reason, Untaken::Unanswered(_));
+                    reasons.push(format!("replica {replica}: {reason}"));
+                }
             }
         }
         let reasons = reasons.join("; ");
-        Err(match self.patience().is_over() {
+        Err(match may_have_begun || self.patience().is_over() {
             true => Failure::new(
                 Kind::Unreachable,
                 format!("no replica has answered in time: {reasons}"),

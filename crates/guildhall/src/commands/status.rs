@@ -146,6 +146,7 @@ fn describe(status: &Status) -> Vec<String> {
         short(status.server),
         match status.serving {
             true if status.holds_every_group() => "up, but EVERY GROUP IS HELD",
+            true if status.awaited_witness.is_some() => "up, but NO GROUP IS SERVED",
             true if status.is_listening => "serving within 5 s",
             true => "serving",
             false => "NOT SERVING",
@@ -210,8 +211,12 @@ fn describe(status: &Status) -> Vec<String> {
         let key = server.map_or(String::new(), |server| format!(", key {}", short(server)));
         format!("  failed calls with a {peer} of another wire version: {calls} (last: version {version}{key})")
     }));
-    lines.extend(status.unreached.iter().map(|Unreached { server, addresses, is_home }| {
-        let role = if *is_home { "a home that is owed news of a handoff" } else { "an authority" };
+    lines.extend(status.unreached.iter().map(|Unreached { server, addresses, is_home, is_witness }| {
+        let role = match (is_home, is_witness) {
+            (true, _) => "a home that is owed news of a handoff",
+            (_, true) => "its witness, for which the next start of all replicas would wait; if it has moved or is gone, change `witness`",
+            _ => "an authority",
+        };
         format!("  OUT OF REACH: server {} at {}, {role}", short(server), addresses.join(","))
     }));
     lines.extend(status.failed_calls.iter().map(describe_failed_call));
@@ -301,8 +306,8 @@ fn describe_doubt(log: &guildhall_log::Status) -> Option<String> {
              two aside, which holds the groups."
         }
         Doubt::New => {
-            "  EVERY DISK IS EMPTY: if this server has run before, mount its volumes and restart it. If it is new, \
-             run `guildhall server confirm new`."
+            "  EVERY DISK IS EMPTY: if this server has run before, mount or copy its volumes and restart it. A new replica \
+             needs a config that also lists a present one. If the whole server is new, run `guildhall server confirm new`."
         }
         Doubt::Loss => {
             "  TWO DISKS ARE EMPTY: if their volumes exist, mount them and restart those replicas. If both are lost, \
@@ -346,6 +351,7 @@ fn describe_log(log: &guildhall_log::Status) -> String {
             None => line += ", never heard",
         }
     }
+    line.extend(log.is_bereft.then_some("; ONE VOTER IS LEFT, so writes wait"));
     line.extend(log.copy_sign.iter().map(|sign| format!("; counts as a copy: {sign}")));
     let is_waiting = matches!(phase, Phase::Damaged { .. });
     let mended = log.damage_found.iter().filter(|_| !is_waiting);

@@ -34,6 +34,11 @@ pub fn of_replicas<E>(answers: &[Result<Status, E>]) -> Outcome {
         "add it with `guildhall server replicas`, or stop it if it was removed"
     } else if any_log(|it| *it == Phase::Uncalled) {
         "check this replica's address in the other hosts' configs, and that no other process has it"
+    } else if logs().any(|log| log.is_bereft) {
+        "one voter is left, so writes wait: start a second replica, or add one with `guildhall server replicas`"
+    } else if is_missing && logs().any(|log| log.leader.is_none() || !log.available) {
+        "start the missing ones, or ask them on their own hosts with --replica N; if they are lost for good, \
+         replace their tables and run `guildhall server replicas --lost N`"
     } else if is_missing {
         "start or replace a missing one; one on another host is asked there, with --replica N"
     } else if any(|it| !it.serving && !it.failed_calls.is_empty()) {
@@ -41,7 +46,8 @@ pub fn of_replicas<E>(answers: &[Result<Status, E>]) -> Outcome {
     } else if any(|it| !it.serving && !it.failing_duties.is_empty()) {
         MEND_DUTY
     } else {
-        "each that was asked is running: check that the others are, and can be reached, and give it time with --wait 5m"
+        "each that was asked is running: check that the others are, and can be reached, and give it time with --wait 5m; \
+         one that is lost for good needs `guildhall server replicas --lost N`"
     };
     let is_sick = "not every replica can serve its history";
     first([

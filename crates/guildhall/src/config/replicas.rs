@@ -39,7 +39,7 @@ impl Config {
             (_, [others @ .., last]) if !others.is_empty() => {
                 let others = Vec::from_iter(others.iter().map(usize::to_string)).join(", ");
                 Err(Failure::usage(format_args!("this server has replicas {others} and {last}"))
-                    .next("say which one this is: --replica N"))
+                    .next("say which one this is: --replica N; one that is leaving needs a config that still lists it"))
             }
             _ => Err(Failure::usage("this server has one replica").next("leave --replica out")),
         }

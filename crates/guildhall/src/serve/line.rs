@@ -13,6 +13,22 @@ pub struct Line {
     pub patience: Patience,
 }
 
+/// Why a replica has not carried out an order.
+#[derive(Debug)]
+pub enum Untaken {
+    /// It has said no, or was never sent the order.
+    Refused(String),
+    /// It was sent the order, and may have begun.
+    Unanswered(String),
+}
+
+impl std::fmt::Display for Untaken {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let (Self::Refused(reason) | Self::Unanswered(reason)) = self;
+        formatter.write_str(reason)
+    }
+}
+
 /// That of one command, for all the ports that it calls.
 #[derive(Clone, Copy)]
 pub struct Patience {
@@ -64,15 +80,15 @@ impl Line {
     /// Makes a `call` that may take long, and gives it up once the port is silent or the time is over.
     pub fn watch<T: Send + 'static>(
         self,
-        call: impl FnOnce() -> Result<T, String> + Send + 'static,
-    ) -> Result<T, String> {
-        self.check_life()?;
+        call: impl FnOnce() -> Result<T, Untaken> + Send + 'static,
+    ) -> Result<T, Untaken> {
+        self.check_life().map_err(Untaken::Refused)?;
         let (send, answer) = channel();
         std::thread::spawn(move || send.send(call()));
         loop {
             match answer.recv_timeout(self.patience.limit(UPKEEP_PERIOD)) {
-                Err(RecvTimeoutError::Timeout) => self.check_life()?,
-                answer => return answer.map_err(|error| error.to_string())?,
+                Err(RecvTimeoutError::Timeout) => self.check_life().map_err(Untaken::Unanswered)?,
+                answer => return answer.map_err(|error| Untaken::Unanswered(error.to_string()))?,
             }
         }
     }

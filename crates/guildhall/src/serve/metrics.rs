@@ -56,6 +56,7 @@ const GAUGES: &[(&str, &str)] = &[
     ("disk_full", "1 while the server refuses all that only adds."),
     ("disk_room_bytes", "What this replica's disk can take before its reserve."),
     ("diverged_logs", "Logs that have stopped here because they differ from both other replicas'."),
+    ("emptied", "1 while it takes no group, because it began on empty disks but has run before."),
     ("failing_duties", "Work that keeps failing: retention, erasure, refills and standbys' feeds."),
     ("full_groups", "Groups that have used their share of the memory or the disk."),
     ("group_memory_bytes", "What all groups count for in memory."),
@@ -81,8 +82,14 @@ const GAUGES: &[(&str, &str)] = &[
     ("serving", "1 while this replica or front serves."),
     ("serving_fronts", "Serving fronts that this replica hears from."),
     ("sleeping_devices", "Devices that wait to be woken, if this replica leads the first log."),
+    ("stopped_copies", "Groups that have gone on elsewhere, of which it keeps a stopped copy."),
+    ("stranded_groups", "Groups that it has released to a server that has not begun."),
     ("time_unconfirmed", "1 while a leap of the clocks awaits the operator."),
     ("unreached_servers", "Other servers that this replica needs and cannot reach."),
+    (
+        "unreached_witnesses",
+        "Witnesses that do not answer, and that the next start would wait for.",
+    ),
     (
         "unsettled_groups",
         "Groups that are being handed off, are a standby's copy, or have stopped.",
@@ -152,6 +159,11 @@ pub fn publish(status: &Status) {
     // A witness that waits has no group of its own, but holds up other servers'.
     let waiting = status.unwitnessed_groups.len().max(status.awaited_witness.is_some().into());
     gauge!("guildhall_waiting_groups").set(waiting as f64);
+    gauge!("guildhall_stranded_groups").set(status.stranded_groups.len() as f64);
+    gauge!("guildhall_stopped_copies").set(status.superseded_groups.len() as f64);
+    gauge!("guildhall_emptied").set(u8::from(status.is_emptied));
+    let witnesses = status.unreached.iter().filter(|it| it.is_witness).count();
+    gauge!("guildhall_unreached_witnesses").set((witnesses + status.former_witnesses.len()) as f64);
     gauge!("guildhall_failing_duties").set(status.failing_duties.len() as f64);
     gauge!("guildhall_memory_full").set(u8::from(!status.lacks_room_for.is_empty()));
     gauge!("guildhall_group_memory_bytes").set(status.group_memory_bytes as f64);

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 
-use super::line::{Line, Patience};
+use super::line::{Line, Patience, Untaken};
 use super::metrics::{Metrics, publish, publish_front};
 use super::places::Places;
 use super::reload::Unloaded;
@@ -178,6 +178,9 @@ async fn health(State(opening): State<Opened>, uri: Uri) -> (StatusCode, &'stati
         Some(server) if uri.query() != Some("replica") && server.holds_every_group() => {
             unwell("every group is held; see /status\n")
         }
+        Some(server) if uri.query() != Some("replica") && server.awaits_witness() => {
+            unwell("the start waits for a witness; see /status\n")
+        }
         Some(_) => (StatusCode::OK, "serving\n"),
     }
 }
@@ -205,7 +208,10 @@ async fn confirm_silence(
     let server = opening.opened()?;
     check_fresh(confirmation.check(server, Matter::Silence.digest(confirmation.time))?)?;
     let why = "it may not have been saved; repeat it once the server serves\n";
-    server.confirm_silence().await.or(Err((StatusCode::CONFLICT, why.to_owned())))?;
+    // It takes seconds, and must not end with a caller who has less patience.
+    let server = server.clone();
+    let confirmed = tokio::spawn(async move { server.confirm_silence().await }).await;
+    confirmed.ok().and_then(Result::ok).ok_or((StatusCode::CONFLICT, why.to_owned()))?;
     tracing::warn!("the operator has had groups go on without their witnesses");
     Ok(())
 }
@@ -298,13 +304,18 @@ async fn obey(
 }
 
 /// Has a replica carry `order` out. Returns its outcome.
-pub fn give<T: DeserializeOwned>(line: Line, key: &SecretKey, order: Order) -> Result<T, String> {
+pub fn give<T: DeserializeOwned>(line: Line, key: &SecretKey, order: Order) -> Result<T, Untaken> {
     let time = SystemClock.wall().as_secs() as Time;
     let confirmation = Confirmation { time, signature: key.sign_digest(&order.digest(time)) };
-    let request = line.agent().post(line.url(ORDER_PATH)).config().timeout_global(None).build();
-    let body = json!((order, confirmation)).to_string();
-    let text = line.watch(move || answer(request.content_type("application/json").send(body)))?;
-    serde_json::from_str(&text).map_err(|error| error.to_string())
+    let text = send(line, ORDER_PATH, &json!((order, confirmation)))?;
+    serde_json::from_str(&text).map_err(|error| Untaken::Unanswered(error.to_string()))
+}
+
+/// Waits for as long as the replica works on it.
+fn send(line: Line, path: &str, body: &Value) -> Result<String, Untaken> {
+    let request = line.agent().post(line.url(path)).config().timeout_global(None).build();
+    let body = body.to_string();
+    line.watch(move || answer(request.content_type("application/json").send(body)))
 }
 
 /// Reads a page from an operator port. Any status but 200 is an error.
@@ -316,30 +327,31 @@ pub fn fetch(port: SocketAddr, path: &str) -> Result<String, ureq::Error> {
 
 /// A replica's or a front's status, or why there is none.
 pub fn fetch_status<T: DeserializeOwned>(line: Line) -> Result<T, String> {
-    let text = answer(line.agent().get(line.url("/status")).call())?;
+    let text = answer(line.agent().get(line.url("/status")).call()).map_err(|it| it.to_string())?;
     serde_json::from_str(&text)
         .map_err(|error| format!("it may run another release than this program: {error}"))
 }
 
 /// Gives a replica the operator's word, or says why it does not take it.
-pub fn confirm(line: Line, key: &SecretKey, matter: Matter, time: Time) -> Result<(), String> {
-    let request = line.agent().post(line.url(matter.path()));
+pub fn confirm(line: Line, key: &SecretKey, matter: Matter, time: Time) -> Result<(), Untaken> {
     let confirmation = Confirmation { time, signature: key.sign_digest(&matter.digest(time)) };
-    let body = serde_json::to_string(&confirmation).map_err(|error| error.to_string())?;
-    line.watch(move || answer(request.content_type("application/json").send(body))).map(drop)
+    send(line, matter.path(), &json!(confirmation)).map(drop)
 }
 
 /// The body of a success. That of any other answer is the reason.
-fn answer(response: Result<Response<ureq::Body>, ureq::Error>) -> Result<String, String> {
-    let mut response = response.map_err(|error| error.to_string())?;
+fn answer(response: Result<Response<ureq::Body>, ureq::Error>) -> Result<String, Untaken> {
+    let unanswered = |error: ureq::Error| Untaken::Unanswered(error.to_string());
+    let mut response = response.map_err(unanswered)?;
     let text = response
         .body_mut()
         .with_config()
         .limit(ANSWER_BYTES_MAX)
         .read_to_string()
-        .map_err(|error| error.to_string())?;
+        .map_err(unanswered)?;
     match response.status() {
         StatusCode::OK => Ok(text),
-        status => Err(text.lines().next().map_or(status.to_string(), str::to_owned)),
+        status => {
+            Err(Untaken::Refused(text.lines().next().map_or(status.to_string(), str::to_owned)))
+        }
     }
 }

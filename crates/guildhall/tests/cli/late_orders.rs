@@ -47,6 +47,46 @@ fn an_unblocking_that_its_replica_gets_late_undoes_no_later_block() {
     assert!(ada.run("send Guild hello", b"").2.contains("blocked this group, and says \"abuse\""));
 }
 
+#[test]
+fn an_order_whose_replica_hangs_up_is_not_said_to_have_done_nothing() {
+    let world = World::new();
+    let server = world.server("ember", 3);
+    world.guild(&server);
+    let (stalling, _orders) = stand_in(&server, false);
+    let line = format!("admin group unblock Guild {stalling} --replica 0");
+    world.user("op").fails(&line, Kind::Unreachable, "may have been carried out");
+}
+
+#[test]
+fn a_start_that_waits_for_silent_witnesses_shows_everywhere_until_their_silence_is_confirmed() {
+    let world = World::new();
+    let [former, named] = ["former", "named"].map(|name| world.server(name, 1));
+    let witness = (3, Some(former.hint.clone()));
+    let mut server =
+        LocalServer::create_with_witness(PROGRAM.as_ref(), world.path(), "ember", witness).unwrap();
+    start(&mut server);
+    let ((ada, _), operator, config) = (world.guild(&server), world.user("op"), config(&server));
+    // This start is recorded before the message is taken.
+    stop_all(&mut server, Signal::TERM);
+    start(&mut server);
+    ada.ok("send Guild recorded --timeout 2m");
+    stop_all(&mut server, Signal::TERM);
+    edit_config(&server, &former.hint.to_string(), &named.hint.to_string());
+    for id in [former.process_ids(), named.process_ids()].concat() {
+        kill_process(Pid::from_raw(id as i32).unwrap(), Signal::STOP).unwrap();
+    }
+    start(&mut server);
+
+    let port = server.config.replicas[0].operator.as_ref().unwrap().0;
+    let status = || operator.run(&format!("status --replica 0 {config}"), b"");
+    eventually("`status` says so", || status().1.contains("up, but NO GROUP IS SERVED"));
+    assert_ne!(status().0, 0);
+    assert!(guildhall::fetch(port, "/health").is_err());
+    assert!(guildhall::fetch(port, "/metrics").unwrap().contains("guildhall_waiting_groups 1"));
+    operator.ok(&format!("server confirm silence {config}"));
+    ada.ok("send Guild served --timeout 2m");
+}
+
 fn pass_on(port: &std::net::SocketAddr, request: &[u8]) -> Vec<u8> {
     let (mut replica, mut answer) = (TcpStream::connect(port).unwrap(), Vec::new());
     replica.write_all(request).unwrap();

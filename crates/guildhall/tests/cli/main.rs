@@ -34,6 +34,7 @@ mod operator_port;
 mod outages;
 mod pasted_phrases;
 mod placing;
+mod procedures;
 mod profiles;
 mod push_service;
 mod quotas;

@@ -96,6 +96,7 @@ fn a_change_that_is_a_slip_is_refused_and_one_that_waits_says_for_what() {
     ember.list(&[(0, "a"), (2, "c"), (3, "b")]);
     crate::fixture::edit_config(&ember.0, "number = 2", "number = 1");
     ada.fails(&arrange, Kind::Refused, "is replica 2, and would become replica 1");
+    ada.fails(&arrange, Kind::Refused, "keeps its number, and starts on an empty disk");
     ember.list(&[(0, "a"), (2, "c"), (3, "b")]);
     ada.fails(&format!("{arrange} --wait 1s"), Kind::Unreachable, "replica 3 has yet to answer");
     ember.start(&[3]);

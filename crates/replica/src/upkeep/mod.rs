@@ -77,8 +77,12 @@ async fn tidy(state: Arc<ShardState>) {
 pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answer<PeerFrame> {
     let (tenure, id, wanted, view, is_for_backup) = match request {
         ReplicaRequest::Standing { log } => {
-            let is_whole = replica.shards.iter().all(|shard| shard.log.is_whole());
-            let shard = replica.shards.get(usize::from(log)).filter(|_| is_whole);
+            // A newcomer's other logs may be waiting for the very replica that asks.
+            let votes =
+                |shard: &&Shard| shard.log.membership().voters.contains(&replica.config.replica);
+            let is_whole = replica.shards.iter().filter(votes).all(|shard| shard.log.is_whole());
+            let shard =
+                replica.shards.get(usize::from(log)).filter(|it| is_whole && it.log.is_whole());
             return Ok(shard.map_or(PeerFrame::No, |it| PeerFrame::Standing(it.log.report())));
         }
         ReplicaRequest::Replicas => {
@@ -132,6 +136,7 @@ pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answe
         | ReplicaRequest::HasStarted
         | ReplicaRequest::HasInquired { .. }
         | ReplicaRequest::Leases { .. }
+        | ReplicaRequest::Namings
         | ReplicaRequest::SpreadKeys => return Ok(PeerFrame::No),
         ReplicaRequest::FirstParts(stretches) => {
             let state = &replica.shard(stretches.first().ok_or(PeerFrame::No)?.0.group).state;

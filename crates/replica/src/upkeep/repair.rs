@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use guildhall_copy::Found;
 use guildhall_flow::UPKEEP_PERIOD;
+use guildhall_host::Task;
 use guildhall_machine::history::{BLOCK_SLOTS, Block, ReadError, Stream, skeleton_key};
 use guildhall_machine::{Group, TenureId, View};
 use guildhall_protocol::{GroupId, StreamId};
 use guildhall_store::{Key, StoreError};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::peer::{PeerFrame, ReplicaRequest, ask_replica};
 use crate::shard::Shard;
@@ -79,10 +80,21 @@ async fn add_skeletons(state: &Arc<ShardState>) {
     }
 }
 
+/// Damage seldom ends with one value, and readers who met the others one by one would wait for each.
+async fn find_the_rest(state: Arc<ShardState>) {
+    let shared = state.clone();
+    let check = move || shared.archive.rewrite(|store| store.check());
+    let damaged = state.host.threads.background(check).await;
+    damaged.into_iter().flatten().for_each(|key| state.archive.report_damage(key));
+}
+
 pub async fn repair(state: Arc<ShardState>) {
-    let archive = &state.archive;
+    let (archive, mut search) = (&state.archive, None);
     loop {
         archive.until_damaged().await;
+        if search.as_ref().is_none_or(|(began, _): &(Instant, _)| began.elapsed() >= FIRST_PATROL) {
+            search = Some((Instant::now(), Task::spawn(find_the_rest(state.clone()))));
+        }
         let (mut is_unmended, mut uncopied) = (false, Vec::new());
         for key in archive.damaged() {
             let (replaced, shared) = (replace(&state, key).await, state.clone());

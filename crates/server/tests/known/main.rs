@@ -9,6 +9,7 @@
 mod harness;
 
 mod crowds;
+mod far_replicas;
 mod greedy_users;
 mod healed_splits;
 mod leaving;

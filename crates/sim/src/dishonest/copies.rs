@@ -68,6 +68,7 @@ pub fn group(request: &PeerRequest) -> Option<GroupId> {
         }
         PeerRequest::Consent { amendment, .. } => Some(amendment.value.group),
         PeerRequest::Runs { .. }
+        | PeerRequest::NoMoreRuns
         | PeerRequest::Addresses { .. }
         | PeerRequest::KeyChanges(_)
         | PeerRequest::Joined(_)

@@ -8,7 +8,7 @@ use guildhall_machine::{
     Attempt, Command, Group, HolderRow, Misdated, NextStep, Outcome, Phase, SourceStep,
 };
 use guildhall_protocol::{Card, Claim, HandoffOutcome, Hash, Record, Signed, Succession};
-use guildhall_replica::peer::{PeerFrame, PeerRequest, ReplicaRequest, all_replicas_say};
+use guildhall_replica::peer::{PeerFrame, PeerRequest, ReplicaRequest, all_voters_say};
 use guildhall_tenure::fate::Fate;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -311,7 +311,7 @@ impl Driver {
         replica.announce(self.local.id, &successor);
         let request = ReplicaRequest::Announce { tenure: self.local.id, successor };
         self.local.replica().spawn(async move {
-            all_replicas_say(&replica.host, &replica.config, &request).await;
+            all_voters_say(&replica.host, &replica.config, &request).await;
         });
         Done::Yes
     }

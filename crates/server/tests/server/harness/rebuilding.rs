@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::future::join_all;
 use guildhall_server::{Config, Placement, Server};
 use guildhall_testhost::{Node, World};
 
@@ -44,17 +45,26 @@ impl Rebuilding {
 
     /// Starts each listed replica that does not run, with no data.
     pub async fn start_newcomers(&mut self) {
-        for replica in self.config.listed().into_keys() {
-            if !self.running.contains_key(&replica) {
-                let node = self.node(replica);
-                node.disk().wipe();
-                let host = node.start(Some(self.config.key.public().0));
-                let config = Config { replica, ..self.config.clone() };
-                let server = Server::open_reporting(host, config, |_| ()).await.unwrap();
-                node.serve(server.clone());
-                self.running.insert(replica, server);
-            }
-        }
+        let listed = self.config.listed().into_keys();
+        listed
+            .filter(|it| !self.running.contains_key(it))
+            .for_each(|it| self.node(it).disk().wipe());
+        self.start_all().await;
+    }
+
+    /// The same, on the disks that they have.
+    pub async fn start_all(&mut self) {
+        let start = async |replica| {
+            let node = self.node(replica);
+            let host = node.start(Some(self.config.key.public().0));
+            let config = Config { replica, ..self.config.clone() };
+            let server = Server::open_reporting(host, config, |_| ()).await.unwrap();
+            node.serve(server.clone());
+            (replica, server)
+        };
+        let down = self.config.listed().into_keys().filter(|it| !self.running.contains_key(it));
+        let started = join_all(down.map(start)).await;
+        self.running.extend(started);
     }
 
     /// Repeats the order until it is done, and then stops the replicas that were removed.

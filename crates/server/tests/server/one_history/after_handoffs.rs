@@ -16,7 +16,6 @@ async fn witnessed() -> (Scene, Site, Site) {
 }
 
 #[test]
-#[should_panic(expected = "K2351: it refuses")]
 fn a_source_that_was_lost_late_in_a_handoff_becomes_the_standby_of_the_rescued_group() {
     run(async {
         let (scene, standby, _witness) = witnessed().await;
@@ -34,6 +33,13 @@ fn a_source_that_was_lost_late_in_a_handoff_becomes_the_standby_of_the_rescued_g
         scene.first.start_all().await;
         sleep(seconds(120)).await;
         scene.say("rescued").await;
+        let refusal = scene.owner.set_standby(Some(&scene.first.hint())).await.unwrap_err();
+        assert!(refusal.to_string().contains("rival branch"), "K2351: {refusal}");
+        assert_eq!(scene.first.status(0).superseded_groups, [scene.owner.id()]);
+        scene.first.server(0).drop_stopped(scene.owner.id()).await.unwrap();
+        sleep(seconds(30)).await;
         scene.owner.set_standby(Some(&scene.first.hint())).await.expect("K2351: it refuses");
+        within(seconds(60), "it follows", || scene.first.is_in_phase("standby: following")).await;
+        assert!(texts(&history(&scene.owner, scene.stream).await).contains(&"rescued".into()));
     });
 }

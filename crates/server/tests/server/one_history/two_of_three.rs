@@ -291,6 +291,39 @@ fn the_standbys_operator_rescues_the_groups_that_were_signed_ahead_and_no_others
 
 /// K1591
 #[test]
+fn the_operators_rescue_leaves_out_a_group_that_the_standby_blocks() {
+    for blocks_owner in [false, true] {
+        run(async {
+            let Three { scene, standby, .. } = &Three::new().await;
+            scene.owner.sign_rescue_ahead().await.unwrap();
+            sleep(seconds(2)).await;
+            let (server, reason) = (standby.server(0), Some(String::new()));
+            let admin = server.admin().await.unwrap();
+            match blocks_owner {
+                true => drop(
+                    admin
+                        .block_users(&[key_of("owner").public().to_string()], reason)
+                        .await
+                        .unwrap(),
+                ),
+                false => {
+                    _ = admin.block_group(&scene.owner.id().to_string(), reason).await.unwrap()
+                }
+            }
+            scene.first.crash_all();
+            let outcomes = server.rescue(scene.first.key(), false).await.unwrap();
+            assert!(
+                !matches!(outcomes[..], [] | [(_, Reopening::Reopened { .. })]),
+                "{outcomes:?}"
+            );
+            scene.first.start_all().await;
+            sleep(seconds(15)).await;
+            scene.say("it goes on where it was").await;
+        });
+    }
+}
+
+#[test]
 fn a_source_that_is_restored_from_before_its_handoff_gives_no_word_for_a_rescue() {
     for is_backup in [true, false] {
         run(async {

@@ -47,3 +47,36 @@ fn a_learners_room_does_not_hide_a_full_voter() {
         });
     }
 }
+
+#[test]
+fn a_dead_learner_at_a_handoffs_target_keeps_no_copy_at_its_source() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let target = scene.site("second").await;
+        let mut server = Rebuilding::of(&scene.world, &target);
+        server.change_to(&[0, 1, 2], &[3]).await;
+        server.crash(3);
+        scene.owner.hand_off(&target.hint()).await.unwrap();
+        within(seconds(60), "the source has erased its copy", || {
+            !scene.first.is_in_phase("released")
+        })
+        .await;
+    });
+}
+
+#[test]
+fn silent_learners_of_a_home_keep_nobody_from_finding_a_group() {
+    // Groups differ in which replicas are asked to look them up.
+    for seed in 0..8 {
+        run(async {
+            let scene = Scene::seeded(seed, Policy::Full).await;
+            let home = scene.site("home").await;
+            let user = scene.resident(&home).await;
+            scene.first.each(|node| scene.world.cut(user.node.address(), node.address()));
+            let mut server = Rebuilding::of(&scene.world, &home);
+            server.change_to(&[0, 1, 2], &[3, 4, 5, 6]).await;
+            (3..7).for_each(|learner| server.node(learner).pause());
+            scene.join(&user).await;
+        });
+    }
+}

@@ -18,6 +18,7 @@ pub mod lost_links;
 pub mod moved_homes;
 mod moved_replicas;
 pub mod moves;
+mod named_witnesses;
 pub mod open_tails;
 mod rearranged_homes;
 pub mod retirement;

@@ -1,8 +1,10 @@
 //! A server's replicas are replaced while it runs, and all that depends on them follows.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use futures::future::join_all;
+use guildhall_host::{Handler, Incoming, Response};
 use guildhall_protocol::Policy;
 use guildhall_server::{Config, Server};
 use guildhall_testhost::Uplink;
@@ -141,10 +143,12 @@ fn a_change_of_the_config_that_is_taken_back_strands_nobody() {
         let mut server = Rebuilding::of(&scene.world, &scene.first);
         server.list(&[3, 4, 5], &[]);
         for _ in 0..3 {
+            // Its answer brings the server's card.
+            scene.owner.snapshot().await.unwrap();
             scene.say("meanwhile").await;
         }
         server.list(&[0, 1, 2], &[]);
-        scene.say("afterwards").await;
+        scene.owner.snapshot().await.unwrap();
         assert_eq!(scene.owner.card().unwrap().hint, scene.first.hint());
     });
 }
@@ -194,4 +198,39 @@ fn a_backup_follows_the_replicas() {
             assert_eq!(summary.commits, last + 1);
         }
     });
+}
+
+#[test]
+fn a_standby_ceases_to_call_the_replicas_that_its_source_has_removed() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let standby = scene.site("standby").await;
+        scene.owner.set_standby(Some(&standby.hint())).await.unwrap();
+        let mut server = Rebuilding::of(&scene.world, &scene.first);
+        for voters in STEPS {
+            server.change_to(&voters, &[]).await;
+            scene.say("news").await;
+        }
+        sleep(seconds(30)).await;
+        // A start has it ask everyone whom it knows.
+        standby.stop_all().await;
+        let calls = Arc::new(Counter::default());
+        for old in 0..3 {
+            server.node(old).start(Some(scene.first.key().0));
+            server.node(old).serve(calls.clone());
+        }
+        standby.start_all().await;
+        sleep(seconds(60)).await;
+        assert_eq!(calls.0.load(Ordering::Relaxed), 0);
+    });
+}
+
+#[derive(Default)]
+struct Counter(AtomicUsize);
+
+impl Handler for Counter {
+    fn handle(self: Arc<Self>, _: Incoming) -> Response {
+        self.0.fetch_add(1, Ordering::Relaxed);
+        Box::pin(futures::stream::empty())
+    }
 }

@@ -2,6 +2,7 @@
 
 use guildhall_protocol::Policy;
 use guildhall_server::{Config, Server};
+use guildhall_testhost::Uplink;
 
 use crate::harness::*;
 
@@ -34,5 +35,42 @@ fn a_damaged_replica_is_refilled_while_another_is_added() {
         assert!(newcomers.iter().all(|it| it.status().serving));
         // Its config is from before the change.
         site.try_start(2).await.expect("K2353: it has given up");
+    });
+}
+
+#[test]
+fn a_damaged_replica_is_refilled_although_new_voters_have_only_some_of_the_logs() {
+    run(async {
+        let mut scenes = 0..;
+        let scene = loop {
+            let config = Config { logs: 2, ..config("first", 3) };
+            let scene = Scene::configured(scenes.next().unwrap(), config, Policy::Full).await;
+            if scene.first.config.log_of(scene.owner.id()) == 1 {
+                break scene;
+            }
+        };
+        scene.resident(&scene.first).await;
+        scene.repeat(scene.stream, &"x".repeat(20_000), 100).await;
+        scene.trim_log().await;
+        let mut server = Rebuilding::of(&scene.world, &scene.first);
+        let narrow = Uplink { bits_per_s: Some(1_000_000), ..Uplink::default() };
+        scene.world.set_uplink(&["first:3", "first:4"].map(String::from), narrow);
+        server.list(&[0, 1, 2, 3, 4], &[]);
+        server.start_newcomers().await;
+        server.running[&0].arrange(server.config.listed()).await.unwrap();
+        let voters = |log: usize| {
+            server.running[&4].status().logs[log].members.iter().filter(|it| it.votes).count()
+        };
+        within(seconds(30), "they vote in the first log", || voters(0) == 5).await;
+        assert!(voters(1) < 4);
+
+        (0..5).for_each(|replica| server.crash(replica));
+        let mut image = server.node(1).disk().image();
+        let manifest = image.files.iter_mut().find(|(path, _)| path.ends_with("store-0/manifest"));
+        manifest.unwrap().1[20] ^= 1;
+        server.node(1).disk().restore(&image);
+        server.start_all().await;
+        within(seconds(120), "all serve", || server.running.values().all(|it| it.is_serving()))
+            .await;
     });
 }

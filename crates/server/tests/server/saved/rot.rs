@@ -90,3 +90,22 @@ fn a_refill_leaves_no_hole_for_a_block_that_the_disk_may_yet_give() {
         within(seconds(120), "the refill", is_back).await;
     });
 }
+
+#[test]
+fn one_damaged_block_has_the_others_found_before_any_reader_meets_them() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        scene.repeat(scene.stream, "a message", 1200).await;
+        scene.trim_log().await;
+        scene.first.crash(1);
+        scene.first.rot_each(1, b"a message");
+        scene.first.start_all().await;
+        let reader = scene.through(&scene.first, 1);
+        assert!(timeout(ms(100), history(&reader, scene.stream)).await.is_err(), "it meets damage");
+        sleep(seconds(10)).await;
+        let files = scene.first.back_up().remove(1).files.into_values();
+        let count = |file: Vec<u8>| file.windows(9).filter(|it| it == b"a message").count();
+        let whole: usize = files.map(count).sum();
+        assert!(whole >= 1200, "only {whole} texts are mended");
+    });
+}
