@@ -10,6 +10,6 @@
 
 A replica that has yet to hear of the switch may propose format 6 after another's format 7, so a rule must hold for either order.
 
-**When the set goes on.** The manual lets an operator go back until it is on. At once would end that with the last replica's restart, and a command of the operator's would leave the fixes off by default. So it goes on by itself ten minutes after every member has the release, and at once in a log that is new or restored.
+**When the set goes on.** The manual lets an operator go back until it is on. At once would end that with the last replica's restart, and a command of the operator's would leave the fixes off by default. So it goes on by itself ten minutes after every member has the release, and at once in a server that is new or restored. An empty disk first counted as new, so a refill during an upgrade ended the way back, which a tester found. Now the server must also have no group and no account.
 
 **The cost.** The way back from this release lasts ten minutes, where 0.7.0's lasted until a wake-up was first asked for. The tests are in `one_history/rules.rs`.

@@ -562,8 +562,8 @@ export class Group extends OwnerCalls {
       const session = follower.session(opened);
       Object.assign(this.parts, { renew });
       if (asked.isRenewal) renew?.();
-      // Or a run that is killed now would leave the next to start at its own first screen.
-      if (keeper.store && !this.parts.cursors.saved("released").isResumed) await keeper.persist();
+      // Or a run that is killed now would leave the next to start at its own first screen. The next save tells of a failure.
+      if (keeper.store && !this.parts.cursors.saved("released").isResumed) await keeper.persist().catch(() => {});
       return session;
     } catch (error) {
       follower.close();

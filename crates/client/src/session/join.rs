@@ -153,6 +153,8 @@ impl Group {
             return Err(Error::NotMember);
         }
         let session = Session::new(self.clone(), view.tail, delivery, opened, &screens);
-        self.persist_first_places().await.map(|()| session)
+        // A store that fails need not stop the reading, and the next save tells of it.
+        let _ = self.persist_first_places().await;
+        Ok(session)
     }
 }

@@ -30,7 +30,7 @@ pub fn start(replica: &Arc<Replica>, shard: &Shard) {
     replica.spawn(crate::discards::discard(shard.clone()));
     replica.spawn(crate::open::stamp_store(shard.clone()));
     replica.spawn(rewrite_files(shard.clone()));
-    replica.spawn(rules::switch_on(shard.clone()));
+    replica.spawn(rules::switch_on(replica.clone(), shard.clone()));
     replica.spawn(sweep::run(shard.clone()));
     replica.spawn(retention::enforce(shard.clone()));
     replica.spawn(crate::full_link::watch(replica.clone(), shard.clone()));

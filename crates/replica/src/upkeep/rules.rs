@@ -1,25 +1,29 @@
 //! Has a log take up this release's rules, once all its replicas can apply them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use guildhall_flow::UPKEEP_PERIOD;
-use guildhall_log::History;
 use guildhall_machine::RULES_SET;
 use tokio::time::{Instant, sleep};
 
+use crate::Replica;
 use crate::shard::Shard;
 
 /// For so long after its last replica was upgraded, a server can still go back to the release before.
 const WAY_BACK: Duration = Duration::from_secs(600);
 
-pub async fn switch_on(shard: Shard) {
+pub async fn switch_on(replica: Arc<Replica>, shard: Shard) {
     if shard.state.config.command_set < RULES_SET {
         return;
     }
-    // A log that is new or restored has no release to go back to.
-    let is_new = shard.log.history().is_none_or(History::is_provisional);
-    let mut last_lacked = Instant::now();
+    let (history, mut last_lacked) = (shard.log.history(), Instant::now());
     shard.until_confirmed().await;
+    // A server that is new or restored has no release to go back to. An empty disk may also be a refill's.
+    let is_new = match history {
+        Some(history) => history.is_provisional(),
+        None => has_nothing(&replica).await,
+    };
     while shard.log.switched_on() < RULES_SET {
         if shard.log.membership().command_set() < RULES_SET {
             last_lacked = Instant::now();
@@ -29,4 +33,11 @@ pub async fn switch_on(shard: Shard) {
         }
         sleep(UPKEEP_PERIOD).await;
     }
+}
+
+async fn has_nothing(replica: &Replica) -> bool {
+    for shard in &replica.shards {
+        shard.until_confirmed().await;
+    }
+    replica.shards.iter().map(Shard::view).all(|it| it.groups.is_empty() && it.accounts.is_empty())
 }

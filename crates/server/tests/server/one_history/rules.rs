@@ -42,3 +42,18 @@ fn an_upgraded_server_takes_them_ten_minutes_after_its_last_replica_and_can_go_b
         assert_eq!(switched_on(&site), [this; 3]);
     });
 }
+
+#[test]
+fn a_replica_that_is_upgraded_on_an_empty_disk_leaves_the_way_back() {
+    run(async {
+        let config = Config { command_set: Config::COMMAND_SET - 1, ..config("old", 3) };
+        let mut scene = Scene::configured(1, config, guildhall_protocol::Policy::Full).await;
+        for replica in 0..3 {
+            scene.first.crash(replica);
+            scene.first.node(replica).disk().wipe();
+            install(&mut scene.first, replica, Config::COMMAND_SET).await;
+        }
+        sleep(seconds(60)).await;
+        assert_eq!(switched_on(&scene.first), [1; 3]);
+    });
+}
