@@ -25,6 +25,15 @@ pub async fn named_invites(visit: &Visit, wanted: &str) -> Outcome<Vec<(StreamId
                 Failure::usage("that link is to another group").next("see `guildhall group list`")
             );
         }
+        if let Some(pass) = &link.pass {
+            let invite = pass.proofs.iter().find(|it| it.stream == visit.stream);
+            let id = invite.map_or("from `invite list`".into(), |it| it.invite.to_string());
+            let cause = "that is a pass, and this would act on its whole link and all other passes";
+            return Err(Failure::usage(cause).next(format_args!(
+                "to keep its user out, run `guildhall ban PLACE {}`; for the whole link, give the id {id}",
+                pass.user
+            )));
+        }
         return Ok(link.doors());
     }
     let found = visit.find("invite", wanted, visit.stream, MapName::Invites, "invite list PLACE");

@@ -22,6 +22,9 @@ fn a_stranger_looks_and_enters_once_by_a_pass() {
     let pass = ada.ok(&format!("invite pass {} {link}", bob.key()));
     let join = format!("join {} --as bob", pass.trim());
     eve.fails(&join, Kind::InviteNotValid, "another key");
+    for command in ["invite revoke Guild", "invite pause Guild", "clear-raid --since 1m Guild"] {
+        ada.fails(&format!("{command} {}", pass.trim()), Kind::Usage, "guildhall ban");
+    }
     bob.ok(&join);
     ada.ok("kick Guild bob");
     bob.fails(&join, Kind::InviteNotValid, "is used");
