@@ -221,7 +221,7 @@ impl Grant {
             seal: state
                 .settings
                 .seal
-                .filter(|seal| with_seal && *seal >= self.floor)
+                .filter(|seal| with_seal && *seal >= floor)
                 .map(|seal| reader.landmark(seal))
                 .transpose()?,
             known: known.map(|known| reader.inclusion(known)).transpose()?,
@@ -289,9 +289,11 @@ impl Grant {
                 .entry()
                 .map(|it| it.stripped().unwrap_or_else(|| it.clone())));
         };
-        if seal < self.floor && !has_head {
+        if !has_head && seal < self.floor(&reader)? {
             // A client may have dropped the statement.
-            let first_stay = self.stream.first_stay(&self.user).map(|it| reader.header(it));
+            let entered = if self.stream().is_channel() { &self.wide } else { &self.stream };
+            let reader = Reader::new(entered, archive, Reach::Bulk);
+            let first_stay = entered.first_stay(&self.user).map(|it| reader.header(it));
             if first_stay.transpose()?.is_none_or(|it| it.tenure != tenure) {
                 return Ok(None);
             }
