@@ -26,7 +26,7 @@ export { HandoffFailed, HandoffUnknown } from "./client/handoff.js";
 export type { Unread } from "./client/inbox/counter.js";
 export type { Inbox } from "./client/inbox/inbox.js";
 export { CirclesMissing } from "./client/mandate.js";
-export { clearRaid, purgeAuthors, type Raid, raiders, retractAll } from "./client/moderation.js";
+export { clearAuthors, clearRaid, purgeAuthors, type Raid, raiders, retractAll } from "./client/moderation.js";
 export { ChainFull } from "./client/orders.js";
 export { NotSent, type Outbox, type Outgoing } from "./client/outbox.js";
 export { NotPurged } from "./client/purges.js";

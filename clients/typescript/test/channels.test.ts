@@ -6,6 +6,7 @@ import { setTimeout } from "node:timers/promises";
 import {
   archiveChannel,
   Client,
+  clearAuthors,
   createChannel,
   type Event,
   type Group,
@@ -221,4 +222,19 @@ test("no circle is said to be made under the id of a message", { timeout: 120_00
   context.after(() => outbox.close());
   await outbox.addText("id", id, "public");
   await assert.rejects(outbox.createCircle("id", "private"), RangeError);
+});
+
+test("a clean-up names the channel whose spam may lie below the floor", { timeout: 120_000 }, async () => {
+  const { link, moe } = await moderated("Floored");
+  const chat = await createChannel(moe, "chat", "SinceJoin");
+  const spammer = async (name: string) => {
+    const { group, key } = await join(link, name);
+    await group.sendText(chat, "spam");
+    return new Set([key]);
+  };
+  const [early, { group: max }, late] = [await spammer("eve"), await join(link, "max"), await spammer("mal")];
+  await cluster.owner("role", "Floored", "max", "moderator");
+  assert.deepEqual(await clearAuthors(max, chat, early), { purged: 0, lasting: [], unseen: [chat] });
+  assert.deepEqual(await clearAuthors(max, chat, late), { purged: 1, lasting: [], unseen: [] });
+  assert.deepEqual((await clearAuthors(moe, moe.id, early)).unseen, []);
 });

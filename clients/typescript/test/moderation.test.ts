@@ -67,6 +67,8 @@ test("a moderator clears a raid, and a member retracts all after a return", { ti
     unbanned: [],
     unpurged: [],
     lasting: [],
+    // Others may have come by the link before Moe did.
+    unseen: [id],
   });
   assert.deepEqual(await texts(moe), ["moe", ...Array(560).fill("text")]);
   await assert.rejects(join(link, "late"), /the invite is paused/);

@@ -63,6 +63,8 @@ pub struct Cleared {
     pub unpurged: Vec<StreamId>,
     /// Their commits whose text [no purge can take](Entry::has_lasting_text).
     pub lasting: Vec<(StreamId, u64)>,
+    /// The streams in which more of it may lie below the user's floor.
+    pub unseen: Vec<StreamId>,
 }
 
 /// What some authors have left in a stream.
@@ -73,6 +75,17 @@ struct Traces {
     lasting: Vec<(StreamId, u64)>,
     /// What removes the application keys that still have their values.
     unsettings: Vec<Content>,
+    /// See [`Start::is_cut`].
+    is_cut: bool,
+    /// All of them first entered the stream after the user last did, so no floor hides anything of theirs.
+    are_newer: bool,
+}
+
+/// Where a stream is read from, to see all since some time.
+struct Start {
+    position: u64,
+    /// Commits since then may lie below the user's floor.
+    is_cut: bool,
 }
 
 impl Group {
@@ -157,7 +170,17 @@ impl Group {
             if role == Role::Member { &mut unmoderated } else { &mut moderated }.push(stream);
         }
         let raiders = (&raiders.into_keys().collect(), raid.since);
-        let cleared = self.clear_streams(&moderated, raiders, is_beyond_rights).await?;
+        let mut cleared = self.clear_streams(&moderated, raiders, is_beyond_rights).await?;
+        for &circle in &unmoderated {
+            let Traces { texts, .. } = self.traces_of(circle, raiders.0, raid.since).await?;
+            cleared.unpurged.extend(texts.first().map(|_| circle));
+        }
+        // Raiders whose joins are hidden were not found at all.
+        if !cleared.unseen.contains(&raid.stream)
+            && self.start_since(raid.stream, raid.since).await?.is_cut
+        {
+            cleared.unseen.push(raid.stream);
+        }
         Ok(Cleared { banned: bans.len() - unbanned.len(), unbanned, unmoderated, ..cleared })
     }
 
@@ -173,7 +196,7 @@ impl Group {
         Ok(self.clear_authors(stream, authors, since).await?.purged)
     }
 
-    /// The same, and it also names what lasts.
+    /// The same, and it also names what lasts, and where it could not look.
     pub async fn clear_authors(
         &self,
         stream: StreamId,
@@ -191,22 +214,25 @@ impl Group {
         is_passed_over: fn(Refusal) -> bool,
     ) -> Result<Cleared, Error> {
         let clear = |&stream: &StreamId| async move {
-            let Traces { texts, lasting, unsettings } =
-                self.traces_of(stream, authors, since).await?;
-            let contents = [purges(&texts), unsettings].concat();
+            let traces = self.traces_of(stream, authors, since).await?;
+            let contents = [purges(&traces.texts), traces.unsettings.clone()].concat();
             let refused = self.write_allowed(stream, &contents, is_passed_over).await?;
             let left = refused.iter().flat_map(|it| it.content.named().into_owned()).flatten();
-            Ok::<_, Error>((texts.len() - left.count(), lasting, refused.first().map(|_| stream)))
+            Ok::<_, Error>((stream, traces.texts.len() - left.count(), traces, refused.is_empty()))
         };
-        let mut cleared = Cleared::default();
+        let (mut cleared, wide, mut are_newer) = (Cleared::default(), self.id().stream(), None);
         for some in streams.chunks(STREAMS_AT_ONCE) {
             let mut failure = None;
             for outcome in join_all(Vec::from_iter(some.iter().map(clear))).await {
                 match outcome {
-                    Ok((purged, lasting, unpurged)) => {
+                    Ok((stream, purged, traces, is_whole)) => {
                         cleared.purged += purged;
-                        cleared.lasting.extend(lasting);
-                        cleared.unpurged.extend(unpurged);
+                        cleared.lasting.extend(traces.lasting);
+                        cleared.unpurged.extend((!is_whole).then_some(stream));
+                        cleared
+                            .unseen
+                            .extend((traces.is_cut && !traces.are_newer).then_some(stream));
+                        are_newer = are_newer.or((stream == wide).then_some(traces.are_newer));
                     }
                     Err(error) => {
                         failure = failure.filter(|it: &Error| !it.is_refusal()).or(Some(error))
@@ -217,6 +243,12 @@ impl Group {
                 return Err(error.after_changes(cleared.purged));
             }
         }
+        // People enter a channel by entering the group.
+        if are_newer.is_none() && cleared.unseen.iter().any(StreamId::is_channel) {
+            let traces = self.traces_of(wide, authors, since).await;
+            are_newer = Some(traces.map_err(|it| it.after_changes(cleared.purged))?.are_newer);
+        }
+        cleared.unseen.retain(|it| !it.is_channel() || are_newer != Some(true));
         Ok(cleared)
     }
 
@@ -227,8 +259,14 @@ impl Group {
         since: Time,
     ) -> Result<Traces, Error> {
         let (mut traces, mut keys) = (Traces::default(), BTreeSet::new());
+        let (user, mut newer) = (self.client().user(), BTreeSet::new());
         let note = |position, entry: &Entry| {
             let is_theirs = authors.contains(&entry.author);
+            match entry.admits() {
+                Some(it) if it == user => newer.clear(),
+                Some(it) if is_theirs && entry.annex.turn == Some(0) => _ = newer.insert(it),
+                _ => {}
+            }
             if is_theirs && entry.is_authors_text() {
                 traces.texts.push((position, entry.content.class() == Class::Message));
             } else if is_theirs && entry.has_lasting_text() {
@@ -239,9 +277,21 @@ impl Group {
                 keys.extend((is_theirs && value.is_some()).then(|| name.clone()));
             }
         };
-        self.scan(stream, since, note).await?;
+        let Start { position, is_cut } = self.start_since(stream, since).await?;
+        self.scan_from(stream, position, note).await?;
         let unset = |name| Content::Set(Setting::Key { name, value: None });
-        Ok(Traces { unsettings: keys.into_iter().map(unset).collect(), ..traces })
+        let (unsettings, are_newer) = (keys.into_iter().map(unset).collect(), newer == *authors);
+        Ok(Traces { unsettings, is_cut, are_newer, ..traces })
+    }
+
+    async fn start_since(&self, stream: StreamId, since: Time) -> Result<Start, Error> {
+        let shown = self.read(stream, Window::NONE).await?.stream;
+        let position = self.position_at(&shown, since).await?;
+        // A channel's first commit is the authority's.
+        let is_cut = shown.indexes().start.0 > u64::from(stream.is_channel())
+            && position == shown.readable().start
+            && since <= shown.member().joined_at.min(shown.header().time);
+        Ok(Start { position, is_cut })
     }
 
     /// Shows `each` every readable entry from the time `since` to the head, in order, with its position.
@@ -249,9 +299,17 @@ impl Group {
         &self,
         stream: StreamId,
         since: Time,
+        each: impl FnMut(u64, &Entry),
+    ) -> Result<(), Error> {
+        self.scan_from(stream, self.start_since(stream, since).await?.position, each).await
+    }
+
+    async fn scan_from(
+        &self,
+        stream: StreamId,
+        start: u64,
         mut each: impl FnMut(u64, &Entry),
     ) -> Result<(), Error> {
-        let start = self.position_at(&self.read(stream, Window::NONE).await?.stream, since).await?;
         let pages = self
             .export(stream, start..u64::MAX, READS_MAX / 2, std::convert::identity::<Vec<Commit>>)
             .await?;

@@ -10,7 +10,7 @@ use serde_json::json;
 
 use super::{repeatable, saved, values};
 use crate::account::Account;
-use crate::failure::{Failure, OrFail, Outcome};
+use crate::failure::{Failure, Kind, OrFail, Outcome};
 use crate::output::Output;
 use crate::visit::Place;
 
@@ -105,12 +105,17 @@ async fn purge_authors(
     for user in named {
         authors.insert(visit.find_user_or_former(user).await?.key);
     }
-    visit.warn_of_floor(account.output, since.unwrap_or(0));
     let cleared = visit.group.clear_authors(visit.stream, &authors, since.unwrap_or(0)).await;
     let cleared = cleared.map_err(|it| repeatable(it, since))?;
     counted(account.output, "Purged", cleared.purged);
     super::purge::warn_of_lasting(account.output, &cleared.lasting);
-    Ok(())
+    // Their names may just have been purged.
+    let ids = Vec::from_iter(authors.iter().map(|it| format!("--author {it}"))).join(" ");
+    super::purge::below_floor(&cleared.unseen).map_or(Ok(()), |left| {
+        Err(Failure::new(Kind::Refused, format_args!("you may not {left}, where more may lie"))
+            .after_change()
+            .next(format_args!("have a moderator who came earlier repeat this command with {ids}")))
+    })
 }
 
 /// Prints how many texts a command took, after the word for what it did.

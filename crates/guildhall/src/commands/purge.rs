@@ -65,6 +65,14 @@ pub fn warn_of_lasting(output: Output, lasting: &[(StreamId, u64)]) {
     }
 }
 
+/// What a clean-up could not do, if it could not look at all of the `unseen` streams.
+pub fn below_floor(unseen: &[StreamId]) -> Option<String> {
+    let (named, more) = unseen.split_at(unseen.len().min(8));
+    let more = if more.is_empty() { String::new() } else { format!(" and {} more", more.len()) };
+    let named = Vec::from_iter(named.iter().map(short)).join(", ");
+    (!unseen.is_empty()).then(|| format!("read below your floor in {named}{more}"))
+}
+
 /// A position by itself also takes a name that is in use, so it is never merged with a range.
 fn is_single(range: &Positions) -> bool {
     range.end - range.start == 1

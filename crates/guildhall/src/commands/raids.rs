@@ -62,8 +62,8 @@ impl ClearRaid {
         for user in &self.except {
             raid.spared.insert(visit.find_user_or_former(user).await?.key);
         }
-        visit.warn_of_floor(output, since);
         if self.dry_run {
+            visit.warn_of_floor(output, since);
             return visit.group.raiders(&raid).await?.iter().try_for_each(|(user, raider)| {
                 let value =
                     json!({ "user": user, "name": raider.name, "banned": raider.is_banned });
@@ -72,7 +72,7 @@ impl ClearRaid {
             });
         }
         let failure = |error| super::repeatable(error, Some(since));
-        let Cleared { banned, purged, unmoderated, unbanned, unpurged, lasting } =
+        let Cleared { banned, purged, unmoderated, unbanned, unpurged, lasting, unseen } =
             visit.group.clear_raid(&raid).await.map_err(failure)?;
         // The rest of a leaked link would let any member into its circles.
         for &(other, key) in invites.iter().filter(|it| it.0 != stream) {
@@ -102,7 +102,8 @@ impl ClearRaid {
         );
         let bans = unbanned.iter().map(|user| format!("ban {user}"));
         let purges = unpurged.iter().map(|stream| format!("purge all of it in {}", short(stream)));
-        let left = Vec::from_iter(bans.chain(purges)).join(", or ");
+        let reads = super::purge::below_floor(&unseen);
+        let left = Vec::from_iter(bans.chain(purges).chain(reads)).join(", or ");
         match left.is_empty() {
             true => Ok(()),
             false => Err(Failure::new(Kind::Refused, format_args!("you may not {left}"))

@@ -46,3 +46,33 @@ fn channels_are_made_followed_moderated_and_archived() {
     let listing = format!("admin group list --config {}", server.config_file().display());
     assert_eq!(ada.column(&listing, "circles"), [json!(0)]);
 }
+
+#[test]
+fn a_clean_up_that_cannot_see_all_of_a_channel_says_so_and_fails() {
+    let world = World::new();
+    let server = world.server("ember", 3);
+    let ada = world.user("ada");
+    ada.ok(&format!("group create Guild --server {} --as ada --history full", server.hint));
+    ada.ok("channel create Guild chat --history since-join");
+    let (own, leaked) = (ada.invite("Guild"), ada.invite("Guild"));
+    let [spammer, _] = [("spammer", &own), ("raider", &leaked)].map(|(name, link)| {
+        let user = world.member(name, link);
+        user.ok("send Guild/chat spam");
+        format!("--author {}", user.key())
+    });
+    let moe = world.member("moe", &own);
+    ada.ok("role Guild moe moderator");
+    world.member("later", &own).ok("send Guild/chat spam");
+
+    let raid = format!("clear-raid Guild {leaked} --since 1h");
+    moe.fails("purge Guild --author spammer", Kind::PartlyDone, &spammer);
+    for command in [&format!("purge Guild/chat {spammer}"), &raid] {
+        moe.fails(command, Kind::PartlyDone, "below your floor");
+    }
+    moe.ok("purge Guild/chat --author later");
+    moe.ok("purge Guild --author later");
+    assert_eq!(ada.messages("Guild/chat").len(), 2);
+    ada.ok(&format!("purge Guild {spammer}"));
+    ada.ok(&raid);
+    assert!(ada.messages("Guild/chat").is_empty());
+}

@@ -232,3 +232,20 @@ fn a_ban_that_is_refused_keeps_no_raiders_message_from_being_purged() {
         assert!(texts(&history(&scene.owner, stream).await).is_empty());
     });
 }
+
+#[test]
+fn a_raid_is_not_cleared_while_its_spam_stays_in_a_circle_that_the_moderator_only_reads() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (moderator, stream) = (scene.member().await, scene.stream);
+        scene.owner.set_role(stream, moderator.id, Role::Moderator).await.unwrap();
+        let raider = scene.member().await;
+        let (spoilt, _clean) =
+            (scene.circle(&[&moderator, &raider]).await, scene.circle(&[&moderator]).await);
+        raider.group.send_text(spoilt, "spam").await.unwrap();
+        let invite = scene.link.invites[0].1.public();
+        let raid = Raid { stream, invite, since: 0, spared: <_>::default() };
+        let cleared = moderator.group.clear_raid(&raid).await.unwrap();
+        assert_eq!((cleared.unmoderated.len(), cleared.unpurged), (2, vec![spoilt]));
+    });
+}
