@@ -239,7 +239,7 @@ impl LocalTenure {
         if writes.is_empty() {
             return Ok((self.current().await?, Vec::new()));
         }
-        self.check_invites(&writes).await?;
+        self.check_doubtful_ends(&writes).await?;
         let salt = self.shard().state.salt();
         loop {
             let cut = self.writable().await?;
@@ -278,11 +278,18 @@ impl LocalTenure {
     /// While the clocks claim a later time than is believed, nobody can say whether an invite or pass that
     /// ends between the two has expired. So its use is put off, neither admitted nor refused. So is
     /// its making, since its lifetime was counted from the time that is in doubt.
-    async fn check_invites(&self, writes: &[Write]) -> Answer<()> {
+    /// A timeout would be shortened by any leap, and a moderator's day ended by a long one.
+    async fn check_doubtful_ends(&self, writes: &[Write]) -> Answer<()> {
         if self.shard().log.unconfirmed_time().is_none() {
             return Ok(());
         }
         let cut = self.current().await?;
+        let (time, is_timeout) = (self.shard().time(), |it: &Write| {
+            matches!(it.addressed.entry.content, Content::Timeout { for_s: 1.., .. })
+        });
+        if writes.iter().any(|it| is_timeout(it) || cut.group.spends_doubtful_day(it, &time)) {
+            return Err(Problem::Unavailable.into());
+        }
         let expiry = |Write { addressed, .. }: &Write| {
             let key = match &addressed.entry.content {
                 Content::Invite { terms, .. } => return Some(terms.expires),

@@ -130,6 +130,10 @@ pub(crate) enum Rule {
     HeirsWait,
     /// A vault lists no groups for its home to tell, and a relisting says which gap is left.
     KeyLogs,
+    /// A moderator's counted purges leave marks, which go with a copy.
+    AllowancesTravel,
+    /// A moderator's timeouts of members fill at most half of the list.
+    TimeoutsLeaveRoom,
     /// A pass that is used in one stream is spent in its others.
     PassesSpentTogether,
     /// Ticks after a hold begin later than all that is known, whatever the time. A witness ranks runs by that.
@@ -175,7 +179,7 @@ impl Rule {
             HeadsOutlastAccounts => 7,
             BeginningsRise | HolesTakeNoNames => 7,
             LinksStopTogether | UsesEndWithStays => 6,
-            PassesSpentTogether => 7,
+            AllowancesTravel | PassesSpentTogether | TimeoutsLeaveRoom => 7,
         }
     }
 }

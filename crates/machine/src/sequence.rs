@@ -525,6 +525,7 @@ impl Sequencer<'_> {
         self.check_erasure(&write)?;
         let mut marks = self.check_removal(&write.addressed)?;
         marks.extend(self.check_timeout(&write.addressed)?);
+        marks.extend(self.check_counted_purge(&write)?);
         self.jump_for(&write);
         let change_of_link = self
             .rules

@@ -12,6 +12,7 @@ mod crowds;
 mod far_replicas;
 mod greedy_users;
 mod healed_splits;
+mod leaps;
 mod leaving;
 mod leftovers;
 mod silent_hints;

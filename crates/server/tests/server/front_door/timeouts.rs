@@ -162,3 +162,37 @@ fn a_moderator_cannot_fill_the_list_with_keys_that_are_in_no_group() {
         one_more().await.unwrap();
     });
 }
+
+#[test]
+fn no_timeout_is_given_that_a_confirmed_leap_would_shorten() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let [ada, ben] = [scene.member().await, scene.member().await];
+        scene.owner.time_out(ben.id, 5 * HOUR).await.unwrap();
+        crate::stage::boot_with_clocks(&scene.first, 7200).await;
+        assert!(scene.owner.time_out(ada.id, 3 * HOUR).await.is_err(), "it is given");
+        scene.owner.lift_timeout(ben.id).await.unwrap();
+        let now = scene.wire(None).now() + 7200;
+        scene.first.server(0).confirm_time(now).await.unwrap();
+        sleep(seconds(10)).await;
+        scene.owner.time_out(ada.id, 3 * HOUR).await.unwrap();
+        assert!(scene.owner.timeout_of(ada.id).await.unwrap() >= Some(now + 3 * 3600));
+    });
+}
+
+#[test]
+fn a_moderator_leaves_half_of_the_list_to_others_even_with_members_to_time_out() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let [moe, ada] = [scene.member().await, scene.member().await];
+        scene.owner.set_role(scene.stream, moe.id, Role::Moderator).await.unwrap();
+        let timeout =
+            || moe.group.sign(scene.stream, Content::Timeout { user: ada.id, for_s: 3600 });
+        for _ in 0..guildhall_protocol::limits::TIMEOUTS_MAX / 2 / 64 {
+            let entries = futures::future::try_join_all((0..64).map(|_| timeout())).await.unwrap();
+            assert!(moe.group.submit(entries).await.unwrap().results().iter().all(|it| it.is_ok()));
+        }
+        assert_eq!(moe.group.time_out(ada.id, HOUR).await.map(drop), refused(Refusal::TooLarge));
+        scene.owner.time_out(ada.id, HOUR).await.unwrap();
+    });
+}

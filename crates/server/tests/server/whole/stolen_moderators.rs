@@ -89,3 +89,68 @@ fn a_ban_frees_the_purge_of_a_raiders_messages_and_not_of_a_seniors() {
         });
     }
 }
+
+#[test]
+fn neither_a_handoff_nor_a_rescue_renews_the_allowance_against_seniors_texts() {
+    for is_rescue in [false, true] {
+        run(async move {
+            let (scene, thief) = scene_with_thief().await;
+            let channel = scene.owner.create_channel("news", Policy::Full).await.unwrap();
+            let streams = [scene.stream, channel, scene.circle(&[&thief]).await];
+            scene.owner.set_role(streams[2], thief.id, Role::Moderator).await.unwrap();
+            let mut ends = Vec::new();
+            for stream in streams {
+                ends.push(scene.repeat(stream, "a senior's", 1100).await + 1);
+            }
+            let mut purge = async |at: usize, count| {
+                let ranges = Vec::from_iter(Some(ends[at] - count..ends[at]));
+                thief.group.purge(streams[at], ranges).await.map(|_| ends[at] -= count)
+            };
+            let next = scene.site("next").await;
+            if is_rescue {
+                scene.owner.set_standby(Some(&next.hint())).await.unwrap();
+            }
+            for (at, count) in [(0, 300), (1, 700), (2, 1024)] {
+                purge(at, count).await.unwrap();
+            }
+            sleep(seconds(10)).await;
+            match is_rescue {
+                true => drop(scene.owner.rescue(None).await.unwrap()),
+                false => drop(scene.owner.hand_off(&next.hint()).await.unwrap()),
+            }
+            thief.group.snapshot().await.unwrap();
+            for (at, count) in [(0, 25), (1, 25), (2, 1)] {
+                assert_eq!(purge(at, count).await, Err(Refusal::Guarded.into()), "stream {at}");
+            }
+            purge(0, 24).await.unwrap();
+            pass_days(&scene, &next, 2).await;
+            thief.group.snapshot().await.unwrap();
+            purge(0, 700).await.unwrap();
+            purge(2, 76).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_moderator_spends_no_allowance_that_a_confirmed_leap_would_renew() {
+    run(async {
+        let (scene, thief) = scene_with_thief().await;
+        let (senior, said) = (scene.member().await, scene.say("a senior's").await);
+        pass_days(&scene, &scene.first, 8).await;
+        thief.group.snapshot().await.unwrap();
+        let (raider, link) = (scene.user(), scene.owner.invite(&[scene.stream], HOUR, None).await);
+        raider.group.join(&link.unwrap(), &<_>::default()).await.unwrap();
+        let spam = raider.group.send_text(scene.stream, "spam").await.unwrap().position();
+        boot_with_clocks(&scene.first, 10 * DAY_S).await;
+        let purge =
+            async |at| thief.group.purge(scene.stream, Vec::from_iter(Some(at..at + 1))).await;
+        assert!(thief.group.kick(scene.stream, senior.id).await.is_err(), "a senior is kicked");
+        assert!(purge(said).await.is_err(), "an old text is purged");
+        thief.group.ban(scene.stream, raider.id).await.unwrap();
+        purge(spam).await.unwrap();
+        pass_days(&scene, &scene.first, 10).await;
+        thief.group.snapshot().await.unwrap();
+        thief.group.kick(scene.stream, senior.id).await.unwrap();
+        purge(said).await.unwrap();
+    });
+}
