@@ -104,6 +104,9 @@ fn a_channel_that_is_lost_and_made_again_stays_followed_and_is_read_at_once() {
         repeat_all(&scene.owner).await.unwrap();
         let position = scene.post(channel, "again").await;
         timeout(seconds(2), reach(&mut session, channel, position)).await.expect("it is deaf");
+        read_for(&mut session, seconds(300)).await;
+        let incidents = group.take_incidents();
+        assert!(incidents.is_empty(), "{incidents:?}");
     });
 }
 
