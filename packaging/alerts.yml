@@ -149,3 +149,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: '{{ $labels.instance }} cannot reach another server. `guildhall status` says which, and why.'
+      - alert: GuildhallPushesRefused
+        expr: increase(guildhall_pushes_total{outcome=~"refused|denied"}[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: 'A push service has refused a wake-up of {{ $labels.instance }}. Its log says which, and why.'
+      - alert: GuildhallPushesFailing
+        expr: rate(guildhall_pushes_total{outcome=~"failed|throttled"}[15m]) > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: '{{ $labels.instance }} keeps failing to send wake-ups. Its log says where, and why.'

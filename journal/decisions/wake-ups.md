@@ -22,6 +22,12 @@ All options were weighed on paper.
 | Library | `web-push` | Needs OpenSSL, through `ece`. |
 | | **`web-push-native`, with `ureq` and rustls** | Chosen. It brings 61 crates into the lock file, most of them through `jwt-simple` and unused. Its `aud` leaves out a port other than 443. |
 
+## After a reading of the services' rules
+
+- Pushes have no `Topic`, and tokens are made here: see [K2760](../bugs/K2760-pushes-break-the-services-rules.md).
+- Heads are stored now and then: see [K2761](../bugs/K2761-a-restart-wakes-every-sleeper.md).
+- A watch's check names its circles: see [K2762](../bugs/K2762-a-wake-up-is-too-large.md).
+
 ## What is left
 
 - Offers have no position, so a watch names them by a digest ([K2023](../bugs/K2023-wake-ups-miss-offers.md)). One that is declined and made again on the same terms, between two of the watcher's tails, wakes nobody.

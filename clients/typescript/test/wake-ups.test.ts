@@ -70,4 +70,10 @@ test("a device is woken once, by an empty push under its home's key", { timeout:
       ),
     );
   }
+  const [, watched] = [await group.createCircle("left out"), await group.createCircle("watched")];
+  const { heads } = (await group.watch([watched])).heads.value;
+  assert.deepEqual(
+    heads.map(({ stream }) => stream),
+    [group.id, watched],
+  );
 });

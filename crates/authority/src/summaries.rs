@@ -72,7 +72,11 @@ impl LocalTenure {
                 Box::pin(self.preview(cut, (user, *admission), digest)).await?
             }
             operation => {
-                let grants = cut.grants_with(user, &operation.channels());
+                let (wide, is_wanted) = (self.id.group.stream(), ask.value.wants_circle());
+                let mut grants = cut.grants_with(user, &operation.channels());
+                grants.retain(|it| {
+                    it.stream() == wide || it.stream().is_channel() || is_wanted(&it.stream())
+                });
                 let heads = Vec::from_iter(grants.iter().map(Grant::head));
                 match operation.holds(&heads) {
                     true => cut.sign(Some(digest), Vec::new(), vec![Verdict::Current]),

@@ -19,6 +19,7 @@ pub(crate) struct Asker {
     corrections: u32,
     /// Whether they show a certificate even for the first key.
     presents: bool,
+    pub extensions: guildhall_protocol::Extensions,
 }
 
 impl Asker {
@@ -45,7 +46,7 @@ impl Asker {
         asked: (Operation, Secret),
     ) -> (Request, Ask) {
         let expires = group.guess_time().saturating_add(LIFETIME_S);
-        sign(group, tenure, via, expires, asked, self.presents)
+        sign(group, tenure, via, expires, asked, self)
     }
 
     /// What to make of a frame that is not the kind that `ask` hoped for.
@@ -81,12 +82,12 @@ fn sign(
     via: Option<PublicKey>,
     expires: Time,
     (operation, secret): (Operation, Secret),
-    presents: bool,
+    asker: &Asker,
 ) -> (Request, Ask) {
     let client = group.client();
     let (user, nonce) = (client.user(), Ask::nonce_of(&secret));
     let record = group.finder().directory.record_of(tenure).filter(|_| via.is_none());
-    let certificate = match presents {
+    let certificate = match asker.presents {
         true => client.keyring().certificate().cloned().map(Box::new),
         false => client.keyring().credential(),
     };
@@ -100,7 +101,7 @@ fn sign(
         expires,
         operation,
         certificate,
-        extensions: <_>::default(),
+        extensions: asker.extensions.clone(),
     };
     let signed = client.key().sign(ask.clone());
     let request = match via {
@@ -140,7 +141,7 @@ impl Question for TimeProbe {
         via: Option<PublicKey>,
     ) -> Result<(Request, Ask), Error> {
         let asked = (Operation::Open(Open::default()), group.client().random().bytes());
-        Ok(sign(group, tenure, via, 0, asked, false))
+        Ok(sign(group, tenure, via, 0, asked, &Asker::default()))
     }
 
     fn check(

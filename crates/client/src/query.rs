@@ -14,7 +14,7 @@ pub(crate) struct Query<T> {
     operation: Operation,
     routing: Routing,
     read: Read<T>,
-    asker: Asker,
+    pub asker: Asker,
 }
 
 impl<T> Query<T> {

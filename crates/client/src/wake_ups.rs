@@ -23,6 +23,7 @@ impl Group {
         let mut query = Query::new(check, Routing::Live, |verifier, ask, signed| {
             verifier.heads(ask, signed).map(|_| (ask.clone(), signed.clone()))
         });
+        query.asker.extensions = Watch::extensions(&streams);
         let (ask, heads) = self.exchange(&mut query).await?;
         let is_shown = |stream: &StreamId| heads.value.heads.iter().any(|it| it.stream == *stream);
         if !streams.iter().chain([&self.id().stream()]).all(is_shown) {

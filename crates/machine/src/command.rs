@@ -257,6 +257,7 @@ impl Command {
     /// The set that must be switched on before it is proposed, unless every release of this format has it.
     pub fn later_set(&self) -> Option<u32> {
         match self {
+            Self::Sleep(crate::SleepStep::Advance { .. }) => Some(crate::RULES_SET),
             Self::Sleep(_) => Some(crate::Sleeper::COMMAND_SET),
             Self::StoodIn { .. } => Some(crate::RULES_SET),
             _ => None,

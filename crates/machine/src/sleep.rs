@@ -38,6 +38,15 @@ pub enum SleepStep {
         endpoint: String,
         id: u64,
     },
+    /// The watch at that index has seen no news up to `heads`, unless another sleep has begun since.
+    /// It is in [`RULES_SET`](crate::RULES_SET).
+    Advance {
+        user: PublicKey,
+        endpoint: String,
+        id: u64,
+        watch: u32,
+        heads: Vec<Head>,
+    },
 }
 
 impl Sleeper {

@@ -79,6 +79,16 @@ impl View {
                     self.set_sleeper(key, None);
                 }
             }
+            SleepStep::Advance { user, endpoint, id, watch, heads } => {
+                let key = key(user, &endpoint);
+                if let Some(mut row) =
+                    self.added.get(&key).map(|it| read(it)).filter(|it| it.id == id)
+                    && let Some(watched) = row.watches.get_mut(watch as usize)
+                {
+                    watched.heads = heads;
+                    self.set_sleeper(key, Some(&row));
+                }
+            }
         }
         Outcome::Done
     }

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use crate::codec::tagged;
 use crate::limits::{WAKE_ENDPOINT_BYTES_MAX, WAKE_GROUPS_MAX, WAKE_STREAMS_MAX};
 use crate::{
-    Ask, ByUser, Certificate, Chain, Claim, Head, Operation, PublicKey, Signed, Statement,
-    StreamId, Tagged,
+    Ask, ByUser, Certificate, Chain, Claim, Extensions, Head, Operation, PublicKey, Signed,
+    Statement, StreamId, Tagged,
 };
 
 /// Asks for one empty Web Push, at the first news in any of `watches`. It replaces the user's last
@@ -64,7 +64,32 @@ impl WakeUp {
     }
 }
 
+/// The tag of the field by which an [`Ask`] names the circles whose heads it wants.
+const CIRCLES: u8 = 16;
+/// The start of a circle's id. Those of [`WAKE_STREAMS_MAX`] fit in a field.
+type Prefix = [u8; 3];
+
+fn prefix(stream: &StreamId) -> Prefix {
+    std::array::from_fn(|index| stream.0[index])
+}
+
+impl Ask {
+    /// Whether the answer to this check should have the head of a circle of the user's.
+    pub fn wants_circle(&self) -> impl Fn(&StreamId) -> bool + use<> {
+        let named = self.extensions.get::<Vec<Prefix>>(CIRCLES).ok().flatten();
+        move |circle| named.as_ref().is_none_or(|it| it.contains(&prefix(circle)))
+    }
+}
+
 impl Watch {
+    /// What the check for `streams` carries, so that its answer leaves the user's other circles out.
+    pub fn extensions(streams: &[StreamId]) -> Extensions {
+        match streams.len() > WAKE_STREAMS_MAX {
+            true => Extensions::NONE,
+            false => Extensions::NONE.with(CIRCLES, &Vec::from_iter(streams.iter().map(prefix))),
+        }
+    }
+
     fn is_shown_to(&self, user: PublicKey) -> bool {
         let (ask, Statement { group, request, heads, .. }) = (&self.ask, &self.heads.value);
         (ask.user, ask.group, Some(ask.digest())) == (user, *group, *request)

@@ -136,7 +136,11 @@ export class Requester {
   async ask<T extends Answer>(
     wanted: Operation | (() => Operation),
     verify: (chain: Chain, ask: Ask, frame: Frame) => T | Promise<T>,
-    { secret, ...terms }: Terms & { readonly secret?: () => string },
+    {
+      secret,
+      extensions,
+      ...terms
+    }: Terms & { readonly secret?: () => string; readonly extensions?: Ask["extensions"] },
   ): Promise<Won<Reply<T>>> {
     const make = typeof wanted === "function" ? wanted : () => wanted;
     const { kind } = make();
@@ -145,7 +149,7 @@ export class Requester {
       : "history";
     for (let clockRetries = 0; ; ) {
       const won = await this.exchange<Answer & ({ value: T } | { refusal: Refusal })>(lane, terms, (via) => {
-        const { ask, request } = this.sign(make(), via, this.deadline(), undefined, secret?.());
+        const { ask, request } = this.sign(make(), via, this.deadline(), undefined, secret?.(), extensions);
         return {
           request,
           async verify(chain, frame) {
@@ -309,6 +313,7 @@ export class Requester {
     expires: number,
     certificate = this.user.key.credential,
     secret = randomHex(16),
+    extensions: Ask["extensions"] = [],
   ): { ask: Ask; request: Relayed } {
     const { key } = this.user;
     const operation =
@@ -317,7 +322,7 @@ export class Requester {
         : asked;
     // Only the home gets the secret, so an authority cannot send the ask there as the user.
     const nonce = hash.nonce(secret).slice(0, 32);
-    const ask = { ...this.address(via), nonce, user: key.public, via, expires, operation, certificate, extensions: [] };
+    const ask = { ...this.address(via), nonce, user: key.public, via, expires, operation, certificate, extensions };
     return { ask, request: { kind: "Ask", ask: key.signed(hash.ask, ask), secret } };
   }
 

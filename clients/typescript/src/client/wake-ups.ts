@@ -5,7 +5,9 @@ import { hash } from "../rules/hashes.js";
 import { fits, LIMITS } from "../rules/limits.js";
 import { newest } from "../rules/window.js";
 import { verifyHeads } from "../verify/statement.js";
-import type { Watch } from "../wire/requests.js";
+import { encode, fixed, list } from "../wire/bcs.js";
+import type { Extension } from "../wire/extensions.js";
+import { Request, type Watch } from "../wire/requests.js";
 import { type Hash, ZERO } from "../wire/state.js";
 import type { User } from "./directory.js";
 import { Refused } from "./errors.js";
@@ -14,11 +16,17 @@ import type { GroupParts } from "./session.js";
 import { soleCall } from "./sole-call.js";
 import { never } from "./timing.js";
 
-const MOST = { groups: 64, streams: 256, endpointBytes: 2048 };
+const MOST = { groups: 64, streams: 256, endpointBytes: 2048, requestBytes: 2 ** 20 };
 
 function homeOf({ home }: User) {
   if (!home) throw new RangeError("the client has no home");
   return home;
+}
+
+/** The field by which a check's answer leaves the user's other circles out: the first three bytes of each id. */
+function naming(streams: readonly Hash[]): Extension[] {
+  const prefixes = streams.map((it) => it.slice(0, 6));
+  return streams.length > MOST.streams ? [] : [{ tag: 16, value: encode(list(fixed(3)), prefixes) }];
 }
 
 export async function watch(
@@ -31,7 +39,7 @@ export async function watch(
   const { value, hangUp } = await parts.requester.ask(
     { kind: "Check", held: ZERO, channels: streams.filter(isChannel) },
     (chain, ask, frame) => ({ ...verifyHeads(chain, ask, frame), ask }),
-    { signal: never() },
+    { signal: never(), extensions: naming(streams) },
   );
   hangUp();
   const { ask, statement: heads } = value.answer;
@@ -58,5 +66,8 @@ export async function wakeFor(user: User, endpoint: string, watches: readonly Wa
   if (watches.length > MOST.groups || streams.length > MOST.streams || !fits(endpoint, MOST.endpointBytes))
     throw new Refused("TooLarge");
   const asked = { user: key.public, home: home.server, endpoint, watches, certificate: key.credential };
-  await soleCall(home, { kind: "WakeUp", value: key.signed(hash.wakeUp, asked) }, "Done", timeLimitMs);
+  const request = { kind: "WakeUp", value: key.signed(hash.wakeUp, asked) } as const;
+  // An authority of an earlier release shows all the user's circles.
+  if (encode(Request, request).length >= MOST.requestBytes) throw new Refused("TooLarge");
+  await soleCall(home, request, "Done", timeLimitMs);
 }

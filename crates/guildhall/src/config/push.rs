@@ -8,7 +8,7 @@ use ureq::http::uri::{Authority, Scheme};
 
 use super::Text;
 
-const HTTPS_PORT: u16 = 443;
+pub(crate) const HTTPS_PORT: u16 = 443;
 
 /// `template.toml` describes each key.
 #[allow(missing_docs)]

@@ -113,6 +113,9 @@ impl Metrics {
         for (name, _) in COUNTERS {
             counter!(format!("guildhall_{name}_total")).increment(0);
         }
+        for kind in guildhall_server::Pushed::KINDS {
+            kind.counter().increment(0);
+        }
         for (name, help) in GAUGES {
             describe_gauge!(format!("guildhall_{name}"), *help);
         }

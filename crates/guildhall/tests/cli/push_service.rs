@@ -16,7 +16,8 @@ pub struct PushService {
 }
 
 impl PushService {
-    /// It redirects `/moved` to `/elsewhere`, and takes any other push.
+    /// It redirects `/moved` to `/elsewhere`. It answers the first push to a path such as `/403` with that
+    /// status and a wait of 2 s, and takes any other.
     pub fn start() -> Self {
         let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
         let key = PrivateKeyDer::Pkcs8(made.signing_key.serialize_der().into());
@@ -29,19 +30,23 @@ impl PushService {
         let (host, (heard, requests)) =
             (listener.local_addr().unwrap().to_string(), mpsc::channel());
         std::thread::spawn(move || {
+            let mut met = std::collections::BTreeSet::new();
             for socket in listener.incoming().flatten() {
                 let mut stream =
                     StreamOwned::new(ServerConnection::new(tls.clone()).unwrap(), socket);
                 let lines = BufReader::new(&mut stream).lines().map_while(Result::ok);
                 let head = Vec::from_iter(lines.take_while(|it| !it.is_empty()));
-                let status = match head.first() {
-                    Some(line) if line.contains("/moved") => "307 Moved\r\nlocation: /elsewhere",
-                    Some(_) => "201 Created",
-                    None => continue,
+                let Some(path) = head.first().and_then(|it| it.split(['/', ' ']).nth(2)) else {
+                    continue;
+                };
+                let status = match path.parse::<u16>() {
+                    Ok(status) if met.insert(status) => format!("{status} No\r\nretry-after: 2"),
+                    _ if path == "moved" => "307 Moved\r\nlocation: /elsewhere".into(),
+                    _ => "201 Created".into(),
                 };
                 drop(write!(
                     stream,
-                    "HTTP/1.1 {status}\r\ncontent-length: 0\r\nconnection: close\r\n\r\n"
+                    "HTTP/1.1 {status}\r\ncontent-length: 6\r\nconnection: close\r\n\r\nreason"
                 ));
                 if heard.send(head).is_err() {
                     return;

@@ -22,6 +22,8 @@ const TRIES_MAX: u32 = 24;
 const PAUSE_MAX: Duration = Duration::from_secs(600);
 /// From the end of one push to the next for the same endpoint.
 const GAP: Duration = Duration::from_secs(1);
+/// The longest wait that a service can ask for in its place.
+const THROTTLE_MAX: Duration = Duration::from_secs(3600);
 
 const SLEEPING: &str = "guildhall_sleeping_devices";
 
@@ -52,12 +54,14 @@ impl Waker {
         // An older view has devices that were woken since.
         first.until_confirmed().await;
         let (mut views, mut old, mut tasks) =
-            (first.state.views(), AddedRows::new(), BTreeMap::new());
+            (first.state.views(), AddedRows::new(), BTreeMap::<_, (u64, _)>::new());
         loop {
             let new = views.borrow_and_update().added.clone();
             for (device, sleeper) in Sleeper::changes(&old, &new) {
                 match sleeper {
-                    Some(it) => tasks.insert(device, Task::spawn(self.clone().serve(it))),
+                    // Its own task has stored how far it has come.
+                    Some(it) if tasks.get(&device).is_some_and(|(id, _)| *id == it.id) => None,
+                    Some(it) => tasks.insert(device, (it.id, Task::spawn(self.clone().serve(it)))),
                     None => tasks.remove(&device),
                 };
             }
@@ -72,9 +76,10 @@ impl Waker {
     async fn serve(self: Arc<Self>, sleeper: Sleeper) {
         let first = &self.watcher.replica.shards[0];
         let age_s = first.log.now().saturating_sub(sleeper.since);
-        let watch = |it| Box::pin(self.watcher.until_news(sleeper.user, it));
+        let watch = |it| Box::pin(self.watcher.until_news(&sleeper, it));
         let left = Duration::from_secs(SLEEP_S_MAX.saturating_sub(age_s).into());
-        if timeout(left, select_all(sleeper.watches.iter().map(watch))).await.map(drop).is_ok() {
+        if timeout(left, select_all((0..sleeper.watches.len()).map(watch))).await.map(drop).is_ok()
+        {
             self.wake(&sleeper).await;
         }
         let Sleeper { user, endpoint, id, .. } = sleeper;
@@ -92,7 +97,7 @@ impl Waker {
                 return;
             }
             drop(view);
-            if self.push(endpoint).await != Pushed::Failed {
+            if matches!(self.push(endpoint).await, Pushed::Taken | Pushed::Gone | Pushed::Refused) {
                 return;
             }
             sleep(backoff(tries, PAUSE_MAX, replica.host.random.below(u64::MAX))).await;
@@ -111,10 +116,10 @@ impl Waker {
         let (tell, told) = tokio::sync::oneshot::channel();
         self.watcher.replica.spawn(async move {
             let pushed = waker.service.push(&endpoint).await;
-            let outcome = format!("{pushed:?}").to_lowercase();
-            metrics::counter!("guildhall_pushes_total", "outcome" => outcome).increment(1);
+            pushed.counter().increment(1);
             let _ = tell.send(pushed);
-            sleep(GAP).await;
+            let asked = if let Pushed::Throttled(wait) = pushed { wait } else { GAP };
+            sleep(asked.clamp(GAP, THROTTLE_MAX)).await;
             let mut turns = waker.turns.lock();
             drop(turn);
             if turns.get(&endpoint).is_some_and(|it| it.strong_count() == 0) {

@@ -220,6 +220,36 @@ fn a_sleep_outlasts_restarts_a_handoff_and_a_failing_service() {
 }
 
 #[test]
+fn a_new_leader_wakes_nobody_for_more_commits_than_a_tail_can_catch_up_on() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let home = scene.site("home").await;
+        let (service, user) = (Service::at(&home), sleeper(&scene, &home).await);
+        let quiet = scene.owner.create_channel("quiet", Policy::Full).await.unwrap();
+        doze(&user, PHONE, &[quiet]).await.unwrap();
+        scene.chatter(guildhall_tail::BACKFILL_SLOTS_MAX as usize + 100).await;
+        assert_eq!(service.count().await, 0);
+        home.crash(home.leader());
+        assert_eq!(service.count().await, 0, "woken in vain");
+        scene.owner.send_text(quiet, "news").await.unwrap();
+        assert_eq!(service.count().await, 1);
+    });
+}
+
+#[test]
+fn a_watch_carries_no_head_of_a_circle_that_it_leaves_out() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let user = sleeper(&scene, &scene.first).await;
+        let circles = [scene.circle(&[&user]).await, scene.circle(&[&user]).await];
+        for watched in [&[][..], &circles[1..]] {
+            let heads = user.group.watch(watched, false).await.unwrap().heads.value.heads;
+            assert_eq!(Vec::from_iter(heads[1..].iter().map(|it| it.stream)), watched);
+        }
+    });
+}
+
+#[test]
 fn an_endpoint_has_one_push_at_a_time_and_a_user_has_eight_devices() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
