@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use futures::future::join_all;
 use guildhall_host::{Handler, Incoming, Response};
-use guildhall_protocol::Policy;
+use guildhall_protocol::{Frame, Policy, Request};
 use guildhall_server::{Config, Server};
 use guildhall_testhost::Uplink;
 use tokio::time::Instant;
@@ -137,19 +137,18 @@ fn a_homes_own_users_follow_it_by_a_write_or_by_an_open_tail() {
 }
 
 #[test]
-fn a_change_of_the_config_that_is_taken_back_strands_nobody() {
+fn a_card_has_the_present_replicas_whatever_the_config_lists() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
+        let card = async || match scene.wire(None).call((&scene.first, 0), &Request::Card).await {
+            Frame::Card(card) => card.value.hint.addresses.join(" "),
+            frame => panic!("{frame:?}"),
+        };
         let mut server = Rebuilding::of(&scene.world, &scene.first);
         server.list(&[3, 4, 5], &[]);
-        for _ in 0..3 {
-            // Its answer brings the server's card.
-            scene.owner.snapshot().await.unwrap();
-            scene.say("meanwhile").await;
-        }
+        assert_eq!(card().await, "first:0 first:1 first:2 first:3 first:4 first:5");
         server.list(&[0, 1, 2], &[]);
-        scene.owner.snapshot().await.unwrap();
-        assert_eq!(scene.owner.card().unwrap().hint, scene.first.hint());
+        assert_eq!(card().await, "first:0 first:1 first:2");
     });
 }
 
