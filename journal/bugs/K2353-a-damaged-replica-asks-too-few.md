@@ -7,4 +7,4 @@ If the server has gained voters that this config lacks, `may_refill` never has a
 
 **Fix.** It first asks those replicas for their [lineup](../decisions/one-lineup.md), and then asks all that are in it.
 
-**Test.** `a_damaged_replica_is_refilled_while_another_is_added`.
+**Test.** `a_damaged_replica_is_refilled_while_another_is_added`. The seed replays only on 0.7.0, so the fix was also put into that, to act once the faults have ended. Seed 71000344 then passed, and without it gave the same trace as before.

@@ -8,4 +8,4 @@ A server grows to five. The newcomers vote in the first log, and have not fetche
 
 **Fix.** Only the logs in which a replica votes count, and the one that it is asked about.
 
-**Test.** `a_damaged_replica_is_refilled_although_new_voters_have_only_some_of_the_logs`.
+**Test.** `a_damaged_replica_is_refilled_although_new_voters_have_only_some_of_the_logs`. The seed replays only on 0.7.0, so the fix was also put into that, to act once the faults have ended. Seed 71001162 then passed, and without it gave the same trace as before.

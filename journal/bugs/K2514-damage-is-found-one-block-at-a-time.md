@@ -8,4 +8,4 @@
 
 **Cost.** That reads every stored byte.
 
-**Test.** `one_damaged_block_has_the_others_found_before_any_reader_meets_them`.
+**Test.** `one_damaged_block_has_the_others_found_before_any_reader_meets_them`. The seed replays only on 0.7.0, so the fix was also put into that, to act once the faults have ended. Seed 71001877 then passed, and without it gave the same trace as before.

@@ -95,17 +95,20 @@ fn a_refill_leaves_no_hole_for_a_block_that_the_disk_may_yet_give() {
 fn one_damaged_block_has_the_others_found_before_any_reader_meets_them() {
     run(async {
         let scene = Scene::new(Policy::Full).await;
-        scene.repeat(scene.stream, "a message", 1200).await;
+        scene.say("the first").await;
+        scene.chatter(300).await;
+        let circle = scene.circle(&[]).await;
+        scene.owner.send_text(circle, "an unread text").await.unwrap();
+        scene.repeat(circle, "later", 300).await;
         scene.trim_log().await;
         scene.first.crash(1);
-        scene.first.rot_each(1, b"a message");
+        scene.first.rot_each(1, b"the first");
+        scene.first.rot_each(1, b"an unread text");
         scene.first.start_all().await;
-        let reader = scene.through(&scene.first, 1);
-        assert!(timeout(ms(100), history(&reader, scene.stream)).await.is_err(), "it meets damage");
+        let is_mended = || scene.first.files_with(b"an unread text").iter().any(|it| it.0 == 1);
         sleep(seconds(10)).await;
-        let files = scene.first.back_up().remove(1).files.into_values();
-        let count = |file: Vec<u8>| file.windows(9).filter(|it| it == b"a message").count();
-        let whole: usize = files.map(count).sum();
-        assert!(whole >= 1200, "only {whole} texts are mended");
+        assert!(!is_mended(), "nothing has shown the damage yet");
+        history(&scene.through(&scene.first, 1), scene.stream).await;
+        within(seconds(10), "the block that nobody has read is mended", is_mended).await;
     });
 }
