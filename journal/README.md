@@ -52,6 +52,11 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 
 ### A replica
 
+- [One start rule](decisions/one-start-rule.md)
+- [Voting out keeps a commit on two disks, and in two zones](decisions/voting-out-keeps-saved.md)
+- [One lineup](decisions/one-lineup.md)
+- [Rules that roll](decisions/rules-that-roll.md)
+- [An unfinished block is stored in pieces](decisions/blocks-in-pieces.md)
 - [Four crates under the server](decisions/crate-layout.md)
 - [A gate around openraft](decisions/start-gate.md), in part superseded by [One verdict at a start](decisions/one-verdict.md)
 - [One verdict at a start](decisions/one-verdict.md)
@@ -94,6 +99,7 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 
 ### Losing a server
 
+- [Provisional ticks](decisions/provisional-ticks.md)
 - [Holding groups after a restore](decisions/holding-groups.md), in part superseded by [Reopening, and who may](decisions/reopening.md)
 - [Backups from a running server](decisions/backups.md)
 - [Reopening, and who may](decisions/reopening.md)
@@ -130,6 +136,7 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 
 ### Connections and overload
 
+- [A queue or a stall](decisions/a-queue-or-a-stall.md)
 - [The transport](decisions/transport.md), in part superseded by [A thin framing for users](decisions/a-thin-framing.md)
 - [A thin framing for users](decisions/a-thin-framing.md)
 - [Pools of connections](decisions/pools.md)
@@ -168,6 +175,7 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 
 ### Libraries and the page
 
+- [Follows apart from cursors](decisions/follows-apart-from-cursors.md)
 - [A second client, as a test of the specification](decisions/second-client.md)
 - [What a client's saved state must remember](decisions/receipts-and-cursors.md), in part superseded by [One saved state](decisions/one-saved-state.md)
 - [One saved state](decisions/one-saved-state.md)
@@ -203,6 +211,8 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 
 - [A full house, before fronts and lazy tails](runs/a-full-house-before-fronts.md)
 - [A full house on separate machines](runs/a-full-house-on-separate-machines.md)
+- [The full house after the collapse](runs/the-full-house-after-the-collapse.md)
+- [Every replica replaced four times](runs/every-replica-replaced-four-times.md)
 - [A raid, a stolen phone and a takedown, from the manual](runs/a-raid-from-the-manual.md)
 - [The baseline](runs/baseline.md)
 - [How long each call takes](runs/calls-before-0.2.0.md)
