@@ -3,7 +3,7 @@
 use std::iter::repeat_n;
 
 use guildhall_machine::history::{ReadError, Reader};
-use guildhall_machine::{Finality, LeaveMark, Sender, Write, Written};
+use guildhall_machine::{Finality, LeaveMark, Sender, Write, Written, removes};
 use guildhall_protocol::{
     Addressed, Claim, Class, Content, Entry, Facts, Frame, Hash, PublicKey, Refusal, Role,
     StreamId, Submit, Tagged, Verdict,
@@ -185,6 +185,8 @@ impl LocalTenure {
         let _quotas =
             self.replica().book_quotas((&recent.group, recent.time), &writes, &retractions)?;
         let _held = self.hold_texts(&writes)?;
+        let additions = writes.iter().filter(|it| !removes(&it.addressed.entry.content));
+        self.replica().admission.admit_additions(additions.count())?;
         let _memory =
             self.replica().memory.book_writes((&recent.group, recent.time), &writes).await?;
         let _booking = self.replica().space.book_writes(&recent.group, &writes).await?;

@@ -16,6 +16,7 @@ mod origins;
 mod pacer;
 mod quota;
 mod read_only;
+mod shortage;
 mod system;
 mod threads;
 
@@ -35,6 +36,7 @@ pub use open_files::OpenFiles;
 pub use origins::{AddressQuotas, Connected, Origin, Origins};
 pub use pacer::{Pacer, RoundTrip};
 pub use read_only::ReadOnlyDisk;
+pub use shortage::Shortage;
 pub use system::{Clock, Random, SystemClock, SystemRandom};
 pub use threads::{InlineThreads, Task, Threads};
 
@@ -53,4 +55,6 @@ pub struct Host {
     pub threads: Arc<dyn Threads>,
     /// The memory that the process may count on.
     pub memory_bytes: u64,
+    /// Whether most of that is in use.
+    pub shortage: Shortage,
 }

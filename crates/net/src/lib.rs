@@ -76,6 +76,7 @@ pub fn system_host(mut options: NetOptions) -> Host {
         random: Arc::new(SystemRandom),
         threads,
         memory_bytes: guildhall_host::system_memory_bytes(),
+        shortage: guildhall_host::Shortage::of_process(),
     }
 }
 

@@ -16,7 +16,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use guildhall_host::{Connected, Handler, Origin, Origins, Pacer, ServerKey};
+use guildhall_host::{Connected, Handler, Origin, Origins, Pacer, ServerKey, Shortage};
 use guildhall_protocol::Crowd;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
@@ -43,7 +43,7 @@ const LOOK_PAUSE: Duration = Duration::from_secs(1);
 /// The open connections. Listeners that are given clones of it share one limit, one window for
 /// pages, and each address's quotas.
 #[derive(Clone, Debug, Default)]
-pub struct Connections(Arc<Mutex<Table>>, Arc<Unsent>, Pacer, Origins);
+pub struct Connections(Arc<Mutex<Table>>, Arc<Unsent>, Pacer, Origins, Shortage);
 
 #[derive(Debug, Default)]
 struct Table {
@@ -171,6 +171,11 @@ impl Table {
 }
 
 impl Connections {
+    /// During a `shortage` the users' seats that are taken are all that there are.
+    pub fn under(shortage: Shortage) -> Self {
+        Self(<_>::default(), <_>::default(), <_>::default(), <_>::default(), shortage)
+    }
+
     /// What each address has used of these.
     pub fn origins(&self) -> Origins {
         self.3.clone()
@@ -331,6 +336,12 @@ impl Seat {
             return false;
         }
         self.prove(Standing::Connecting);
+        let limit = match self.0.4.is_on() {
+            true => {
+                self.table().seats.len().saturating_sub(1).clamp(limit / Shortage::DIVISOR, limit)
+            }
+            false => limit,
+        };
         let next_stranger = || {
             let table = self.table();
             let (open, are_many) =
@@ -515,6 +526,19 @@ mod tests {
             let standings = [vec![Standing::User { calls: 0 }], vec![Standing::InLine; in_line]];
             assert_eq!(replaced_among(&standings.concat(), is_behind).await, replaced);
         }
+    }
+
+    #[tokio::test]
+    async fn while_memory_is_short_users_get_only_an_eighth_of_the_seats_and_idle_ones() {
+        let connections = Connections::under(Shortage::by(|| 70));
+        let (refusals, mut stayed) = (Refusals::new("test"), Vec::new());
+        for calls in [1, 1, 0, 1, 1] {
+            let (seat, lease) = connections.enter(IpAddr::from([127, 0, 0, 1]));
+            tokio::spawn(lease.run(std::future::pending()));
+            stayed.push(seat.fit_user((24, false), &KnowsOne, &refusals).await);
+            seat.prove(Standing::User { calls });
+        }
+        assert_eq!(stayed, [true, true, true, true, false], "K2605");
     }
 
     /// K2080.

@@ -67,7 +67,7 @@ impl ServeOptions {
         Self {
             threads,
             limits: Limits::default(),
-            connections: Connections::default(),
+            connections: Connections::under(guildhall_host::Shortage::of_process()),
             replica: None,
             pass_servers_to: None,
         }

@@ -2,14 +2,16 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
-use guildhall_host::NetError;
+use guildhall_host::{NetError, Shortage};
 pub use guildhall_machine::content_bytes;
 use guildhall_protocol::limits::READS_MAX;
 use guildhall_protocol::{Addressed, GroupId, Problem, PublicKey, StreamId};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::answer::{Answer, Reply};
 
@@ -36,6 +38,10 @@ const TAIL_PART_STREAMS: usize = 64;
 const STREAMS_IN_PART: usize = 32;
 /// What so many streams take in a tail.
 const STREAM_PART_BYTES: usize = 20 << 10;
+/// The memory that there must be for each tail, with its connection.
+const TAIL_BYTES: usize = 64 << 10;
+/// In a severe shortage, one entry that adds is let in so often. So a group that is just large goes on.
+const TRICKLE_PAUSE: Duration = Duration::from_millis(10);
 /// An open takes so many times that while its snapshot is made, or checked and passed on.
 const OPEN_WEIGHT: usize = 4;
 
@@ -65,7 +71,9 @@ pub enum Load {
     HomePages(PublicKey),
     /// Parts of one reader's open tails.
     Tails(PublicKey),
-    /// Parts of all open tails' streams.
+    /// All open tails. Their connections have a limit, so this one binds only in a shortage.
+    AllTails,
+    /// Parts of their streams.
     TailStreams,
     /// Those of one group.
     GroupTailStreams(GroupId),
@@ -73,6 +81,8 @@ pub enum Load {
     OpenStreams,
     /// Those of one group.
     GroupOpenStreams(GroupId),
+    /// Entries that add, while the shortage of memory is severe.
+    Additions,
     /// Writes that wait for a checkpoint. Their log counts them.
     Unsaved,
     /// One user's lookups that make their home call out.
@@ -141,7 +151,8 @@ impl Load {
 
     /// What a tail of so many `streams` of `group` counts against in the memory.
     fn of_tail(group: GroupId, streams: usize) -> Vec<Self> {
-        [Self::GroupTailStreams(group), Self::TailStreams].repeat(streams / STREAMS_IN_PART)
+        let parts = [Self::GroupTailStreams(group), Self::TailStreams];
+        [&parts.repeat(streams / STREAMS_IN_PART)[..], &[Self::AllTails]].concat()
     }
 
     /// The room that this is one group's share of.
@@ -173,6 +184,8 @@ impl Load {
             Self::Tails(_) => ("tails_per_reader", 4096, 5000),
             Self::TailStreams | Self::GroupTailStreams(_) => ("tail_bytes", usize::MAX, 5000),
             Self::OpenStreams | Self::GroupOpenStreams(_) => ("open_bytes", usize::MAX, 500),
+            Self::AllTails => ("tails_in_shortage", usize::MAX, 5000),
+            Self::Additions => ("writes_in_shortage", usize::MAX, 1000),
             Self::Unsaved => ("unsaved_bytes", usize::MAX, 200),
             Self::Lookups(_) => ("lookups_per_user", 64, 500),
             Self::Requests | Self::GroupRequests(_) => {
@@ -225,6 +238,8 @@ pub fn parts_of_text<'a>(entries: impl Iterator<Item = &'a Addressed>) -> usize 
 struct Counts {
     in_flight: HashMap<Load, usize>,
     fired: BTreeMap<&'static str, u64>,
+    /// See [`TRICKLE_PAUSE`].
+    next_addition: Option<Instant>,
 }
 
 impl Counts {
@@ -239,6 +254,7 @@ impl Counts {
 pub struct Admission {
     counts: Arc<Mutex<Counts>>,
     memory_bytes: usize,
+    shortage: Shortage,
 }
 
 /// Counts against some limits until it is dropped.
@@ -248,9 +264,27 @@ pub struct Ticket {
 }
 
 impl Admission {
-    pub fn new(memory_bytes: u64) -> Self {
+    pub fn new(memory_bytes: u64, shortage: Shortage) -> Self {
         let memory_bytes = usize::try_from(memory_bytes).unwrap_or(usize::MAX);
-        Self { counts: Arc::default(), memory_bytes }
+        Self { counts: Arc::default(), memory_bytes, shortage }
+    }
+
+    /// In a shortage, whatever is counted in bytes has only a part of its room.
+    fn limit_in_shortage(&self, load: Load) -> usize {
+        let room = load.shares().unwrap_or(load);
+        match room {
+            Load::AllTails => self.memory_bytes / TAIL_BYTES / Shortage::DIVISOR,
+            Load::TailStreams
+            | Load::OpenStreams
+            | Load::Requests
+            | Load::GroupWrites(_)
+            | Load::CircleWrites(_)
+            | Load::Snapshots
+            | Load::UnsentPages
+            | Load::Answers
+            | Load::Replica => self.limit(load) / Shortage::DIVISOR,
+            _ => self.limit(load),
+        }
     }
 
     /// The transport closes connections once a quarter of the memory is unsent. What is admitted
@@ -298,8 +332,10 @@ impl Admission {
             Load::GroupWrites(GroupId::ZERO),
         ];
         let shared = [
+            Load::AllTails,
             Load::TailStreams,
             Load::OpenStreams,
+            Load::Additions,
             Load::Unsaved,
             Load::Requests,
             Load::History,
@@ -343,6 +379,21 @@ impl Admission {
     pub fn hold_users_request(&self, group: Option<GroupId>, bytes: usize) -> Answer<Ticket> {
         let Some(group) = group else { return self.hold_request(bytes) };
         self.admit([Load::GroupRequests(group), Load::Requests].repeat(bytes / REQUEST_PART_BYTES))
+    }
+
+    /// Lets in `count` entries that add. Each makes a new version of its stream, and the views that
+    /// checkpoints and comparisons keep hold the old ones, which no other limit counts in full.
+    pub fn admit_additions(&self, count: usize) -> Answer<()> {
+        if count == 0 || !self.shortage.is_severe() {
+            return Ok(());
+        }
+        let (now, mut counts) = (Instant::now(), self.counts.lock());
+        if counts.next_addition > Some(now) || self.shortage.is_spent() {
+            drop(counts);
+            return Err(self.refuse(Load::Additions));
+        }
+        counts.next_addition = Some(now + TRICKLE_PAUSE * count as u32);
+        Ok(())
     }
 
     /// Counts an open of so many `streams` until it is answered.
@@ -424,9 +475,10 @@ impl Admission {
 
     /// The indices of those of `loads` that are at their limits.
     pub fn full(&self, loads: &[Load]) -> Vec<usize> {
+        let is_short = !loads.is_empty() && self.shortage.is_on();
+        let limit = |load| if is_short { self.limit_in_shortage(load) } else { self.limit(load) };
         let counts = self.counts.lock();
-        let is_full =
-            |load: &Load| counts.used(*load).is_some_and(|used| used >= self.limit(*load));
+        let is_full = |load: &Load| counts.used(*load).is_some_and(|used| used >= limit(*load));
         (0..loads.len()).filter(|&index| is_full(&loads[index])).collect()
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use guildhall_host::Host;
+use guildhall_host::{Host, Shortage};
 use guildhall_tail::Fanout;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
@@ -10,6 +10,11 @@ use tokio_util::sync::CancellationToken;
 use crate::admission::Admission;
 use crate::signatures::Signatures;
 use crate::versions::Versions;
+
+/// Feeds keep recent commits in this part of the memory. Their frames take about twice as much again.
+const RECENT_DIVISOR: u64 = 64;
+/// What one stream may keep.
+const RECENT_BYTES_MIN: u64 = 16 << 20;
 
 /// See the module.
 pub struct Serving {
@@ -28,12 +33,14 @@ impl Serving {
     /// On the current runtime. Nothing runs until [`Self::start_tasks`].
     pub fn new(host: Host) -> Arc<Self> {
         Admission::announce_counters();
-        let live = Handle::current();
+        let (live, shortage) = (Handle::current(), host.shortage.clone());
+        let full = (host.memory_bytes / RECENT_DIVISOR).max(RECENT_BYTES_MIN) as usize;
+        let recent_bytes = move || if shortage.is_on() { full / Shortage::DIVISOR } else { full };
         Arc::new(Self {
-            admission: Admission::new(host.memory_bytes),
+            admission: Admission::new(host.memory_bytes, host.shortage.clone()),
             signatures: Signatures::default(),
             versions: Versions::new(),
-            fanout: Arc::new(Fanout::new(live.metrics().num_workers())),
+            fanout: Arc::new(Fanout::new(live.metrics().num_workers()).within(recent_bytes)),
             egress: Arc::default(),
             host,
             live,

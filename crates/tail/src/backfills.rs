@@ -5,7 +5,7 @@
 //! once the feed has come as far: the word of a block goes ahead of the feed, but not of a backfill.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -34,8 +34,8 @@ pub(crate) struct Backfills(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    /// The latest first.
-    kept: VecDeque<(Instant, Arc<Batch>)>,
+    /// The latest first. The fan-out holds them, while it has room.
+    kept: VecDeque<(Instant, Weak<Batch>)>,
     /// Apart for each need, since a fetch from an earlier tenure may wait for a server that is gone.
     turns: BTreeMap<Need, Arc<Semaphore>>,
 }
@@ -47,13 +47,13 @@ impl State {
 
     fn find(&mut self, from: u64, need: Need) -> Option<Arc<Batch>> {
         self.age(Instant::now());
-        let serves = |batch: &&Arc<Batch>| {
+        let serves = |batch: &Arc<Batch>| {
             (batch.start..batch.end).contains(&from)
                 && batch.can_start_at(from)
                 && batch.tenure() >= need.tenure
                 && (need.is_light || batch.is_whole())
         };
-        self.kept.iter().map(|(_, batch)| batch).find(serves).cloned()
+        self.kept.iter().filter_map(|(_, batch)| batch.upgrade()).find(serves)
     }
 
     fn turns(&mut self, need: Need) -> Arc<Semaphore> {
@@ -76,9 +76,9 @@ impl Backfills {
         self.0.lock().turns(need)
     }
 
-    pub fn keep(&self, batch: Arc<Batch>) {
+    pub fn keep(&self, batch: &Arc<Batch>) {
         let kept = &mut self.0.lock().kept;
         kept.truncate(KEPT_MAX - 1);
-        kept.push_front((Instant::now(), batch));
+        kept.push_front((Instant::now(), Arc::downgrade(batch)));
     }
 }

@@ -20,9 +20,10 @@ use tokio::time::Instant;
 use crate::feed::{Filled, HOLD, TRUNK_HOLD};
 use crate::listener::Waker;
 use crate::rate_limit::RateLimit;
+use crate::recent::Recent;
 use crate::ring::RING_AGE;
 use crate::sweep::{Sweep, TAILS, TRUNKS, until_notified};
-use crate::{Feed, Wakes};
+use crate::{Batch, Feed, Wakes};
 
 /// Busy feeds are filled once in each.
 const BEAT: Duration = Duration::from_millis(10);
@@ -36,7 +37,7 @@ type Aged = fn(&Feed, u64, &mut Wakes);
 const AGES: [(Duration, Aged); 3] = [
     (TRUNK_HOLD, Feed::end_trunk_hold),
     (HOLD, Feed::end_hold),
-    (RING_AGE, |feed, _, _| feed.age()),
+    (RING_AGE, |feed, end, _| feed.age(end)),
 ];
 
 /// Whoever can fill a feed, or with none, find out whether its source has ended.
@@ -66,6 +67,8 @@ pub struct Fanout {
     pub(crate) direct_light_tails: RateLimit,
     pub(crate) listeners_made: AtomicU64,
     pub(crate) open_tails: AtomicUsize,
+    /// How much all rings together may hold, and as much of backfills.
+    bytes_max: Box<dyn Fn() -> usize + Send + Sync>,
 }
 
 #[derive(Default)]
@@ -79,14 +82,20 @@ struct State {
     tick_due: Option<Instant>,
     /// When each batch came, by which of the [`AGES`] it reaches next.
     aging: [VecDeque<(Instant, Filled)>; AGES.len()],
+    filled: Recent<()>,
+    backfills: Recent<Arc<Batch>>,
 }
 
 impl State {
-    fn take_aged(&mut self, now: Instant) -> Vec<(Aged, Arc<Feed>, u64)> {
+    /// A batch that newer ones have pushed beyond `bytes_max` reaches all ages at once.
+    fn take_aged(&mut self, now: Instant, bytes_max: usize) -> Vec<(Aged, Arc<Feed>, u64)> {
+        self.backfills.trim(now, bytes_max);
+        let pushed_out = self.filled.trim(now, bytes_max);
         let (mut aged, mut passed) = (Vec::new(), Vec::new());
         for (queue, (age, tell)) in self.aging.iter_mut().zip(AGES) {
             queue.extend(passed);
-            let count = queue.partition_point(|(filled, _)| *filled + age <= now);
+            let count =
+                queue.partition_point(|(at, _)| *at + age <= now || Some(*at) <= pushed_out);
             passed = Vec::from_iter(queue.drain(..count));
             aged.extend(
                 passed.iter().filter_map(|(_, (feed, end))| Some((tell, feed.upgrade()?, *end))),
@@ -96,7 +105,9 @@ impl State {
     }
 
     fn next_aged(&self) -> Option<Instant> {
-        self.aging.iter().zip(AGES).filter_map(|(it, (age, _))| Some(it.front()?.0 + age)).min()
+        let ages =
+            self.aging.iter().zip(AGES).filter_map(|(it, (age, _))| Some(it.front()?.0 + age));
+        ages.chain(self.backfills.next_expiry()).min()
     }
 }
 
@@ -116,7 +127,23 @@ impl Fanout {
             direct_light_tails: RateLimit::new(cores),
             listeners_made,
             open_tails,
+            bytes_max: Box::new(|| usize::MAX),
         }
+    }
+
+    /// Its feeds keep only so many bytes of recent commits in all, and as many of backfills.
+    pub fn within(self, bytes_max: impl Fn() -> usize + Send + Sync + 'static) -> Self {
+        Self { bytes_max: Box::new(bytes_max), ..self }
+    }
+
+    pub(crate) fn hold_backfill(&self, batch: Arc<Batch>) {
+        let (now, bytes_max) = (Instant::now(), (self.bytes_max)());
+        let backfills = &mut self.state.lock().backfills;
+        if backfills.next_expiry().is_none() {
+            self.work.notify_one();
+        }
+        backfills.push(now, batch.held_bytes(), batch);
+        backfills.trim(now, bytes_max);
     }
 
     /// How many users' tails are open.
@@ -183,7 +210,8 @@ impl Fanout {
     }
 
     /// Returns the trunks among those, for the caller to wake.
-    fn wake_rested(&self, Wakes { wakers, filled }: Wakes, rested_by: u64) -> Vec<Arc<Waker>> {
+    fn wake_rested(&self, wakes: Wakes, rested_by: u64) -> Vec<Arc<Waker>> {
+        let Wakes { wakers, filled, filled_bytes } = wakes;
         if wakers.is_empty() && filled.is_empty() {
             return Vec::new();
         }
@@ -192,6 +220,12 @@ impl Fanout {
         let (mut state, now) = (self.state.lock(), Instant::now());
         if state.aging[0].is_empty() && !filled.is_empty() {
             self.work.notify_one();
+        }
+        if filled_bytes > 0 {
+            state.filled.push(now, filled_bytes, ());
+            if state.filled.is_over((self.bytes_max)()) {
+                self.need(&mut state.beat_due, self.beat() + 1);
+            }
         }
         state.aging[0].extend(filled.into_iter().map(|batch| (now, batch)));
         for waker in resting {
@@ -235,7 +269,7 @@ impl Fanout {
                 if is_beat {
                     queued.append(&mut state.queued);
                 }
-                (queued, (is_beat, is_tick), state.take_aged(now))
+                (queued, (is_beat, is_tick), state.take_aged(now, (self.bytes_max)()))
             };
             let mut wakes = Wakes::default();
             aged.into_iter().for_each(|(tell, feed, end)| tell(&feed, end, &mut wakes));

@@ -36,6 +36,8 @@ const SHARED_MAX: usize = 16;
 pub struct Wakes {
     pub(crate) wakers: Vec<Arc<Waker>>,
     pub(crate) filled: Vec<Filled>,
+    /// The size of those batches.
+    pub(crate) filled_bytes: usize,
 }
 
 /// A feed that got a batch, and where that ends.
@@ -58,6 +60,8 @@ impl Wakes {
 pub(crate) trait Readers: Send + Sync + 'static {
     /// The feed of `stream` has a commit that removes `user`.
     fn hasten(&self, user: PublicKey, stream: StreamId, wakes: &mut Wakes);
+    /// Keeps `batch` for a while, for others who lack it.
+    fn hold_backfill(&self, batch: Arc<Batch>);
 }
 
 /// How many trunks and tails read a feed.
@@ -188,7 +192,8 @@ impl Feed {
                 turns.close();
                 return None;
             };
-            feed.backfills.keep(batch.clone());
+            feed.backfills.keep(&batch);
+            feed.readers.upgrade().inspect(|it| it.hold_backfill(batch.clone()));
             Some(batch)
         };
         // Others wait for it, so it must not wait for a slow reader to be polled.
@@ -276,6 +281,7 @@ impl Feed {
             self.readers.upgrade().inspect(|it| it.hasten(*user, self.stream, wakes));
         }
         wakes.filled.push((Arc::downgrade(self), batch.end));
+        wakes.filled_bytes += batch.held_bytes();
         self.tell(wakes);
     }
 
@@ -312,12 +318,12 @@ impl Feed {
         self.release(TailMode::Heads, end, wakes);
     }
 
-    /// Drops all that is too old.
-    pub(crate) fn age(&self) {
+    /// Drops all that is too old, as the batch that reaches `end` is.
+    pub(crate) fn age(&self, end: u64) {
         let now = Instant::now();
         self.backfills.age(now);
         let mut ring = self.ring.write();
-        ring.age(now);
+        ring.age(now, end);
         let start = ring.start().unwrap_or(u64::MAX);
         self.shared.write().retain(|(_, stretch)| stretch.start >= start);
     }

@@ -105,6 +105,10 @@ impl Fill for Hub {
 }
 
 impl Readers for Hub {
+    fn hold_backfill(&self, batch: Arc<crate::Batch>) {
+        self.fanout.hold_backfill(batch);
+    }
+
     /// An outsider can be banned too, and their tails must not stir.
     fn hasten(&self, user: PublicKey, stream: StreamId, wakes: &mut Wakes) {
         for listener in self.state.lock().listeners_of(user) {

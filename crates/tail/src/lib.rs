@@ -16,6 +16,7 @@ mod hubs;
 mod listener;
 mod outline;
 mod rate_limit;
+mod recent;
 mod ring;
 mod run;
 mod source;

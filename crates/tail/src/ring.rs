@@ -47,6 +47,13 @@ fn slot_bytes(batch: &Batch, is_counted: impl Fn(Kind) -> bool) -> usize {
     runs.flat_map(|run| &run.slots).map(|slots| slots.0.len()).sum()
 }
 
+impl Batch {
+    /// The size of its slots and its outline.
+    pub(crate) fn held_bytes(&self) -> usize {
+        slot_bytes(self, |_| true) + self.outline_bytes()
+    }
+}
+
 impl Entry {
     fn skippable_bytes(&self) -> usize {
         slot_bytes(&self.batch, |kind| kind == Kind::Other)
@@ -93,9 +100,9 @@ impl Ring {
         self.drop_oldest(self.entries.len());
     }
 
-    /// Drops the batches that are too old. They may hold text that has been purged since.
-    pub fn age(&mut self, now: Instant) {
-        let is_old = |entry: &&Entry| entry.added_at + RING_AGE <= now;
+    /// Drops the batches that are too old, or end by `end`. They may hold text that has been purged since.
+    pub fn age(&mut self, now: Instant, end: u64) {
+        let is_old = |entry: &&Entry| entry.added_at + RING_AGE <= now || entry.batch.end <= end;
         self.drop_oldest(self.entries.iter().take_while(is_old).count());
     }
 

@@ -79,6 +79,7 @@ impl Node {
             random: Arc::new(self.state.random.fork()),
             threads: process,
             memory_bytes: 16 << 30,
+            shortage: <_>::default(),
         }
     }
 

@@ -1,11 +1,12 @@
 //! Writes a checkpoint. Its time and its bytes follow what changed since the last one.
 
 use std::collections::BTreeSet;
+use std::iter::once_with;
 use std::mem::take;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, LazyLock};
 
-use guildhall_protocol::{GroupId, MapValue, Member, State, StreamId, Time};
+use guildhall_protocol::{GroupId, MapValue, Member, State, StreamId, Time, encode};
 use guildhall_store::{Batch, Put, Space, Store, StoreError};
 use imbl::OrdMap;
 
@@ -21,6 +22,10 @@ use crate::{FORMAT, Group, Refusals, TenureId, TenureState, View, diff};
 
 /// A roster with more rows is stored piece by piece, as it is encoded.
 const HELD_ROWS_MAX: u64 = 1 << 12;
+/// So are streams' headers, once they come to this size.
+const HELD_HEADER_BYTES_MAX: usize = 8 << 20;
+/// About what one takes besides its settings and its slots.
+const HEADER_BYTES: usize = 1 << 10;
 
 /// What a checkpoint did.
 #[derive(Default)]
@@ -45,6 +50,8 @@ struct Saver<'a> {
     later: Vec<Box<dyn Iterator<Item = Put> + 'a>>,
     /// What is left for new bases that could wait, once one has asked.
     room: Option<u64>,
+    /// About the size of the streams' headers so far.
+    header_bytes: usize,
     saved: Saved,
 }
 
@@ -59,7 +66,8 @@ pub fn save(
 ) -> Result<Saved, StoreError> {
     let (blocks, tables, saved) = (archive.writer(), Batch::default(), Saved::default());
     let (retries, later) = (Batch::default(), Vec::new());
-    let mut saver = Saver { archive, blocks, tables, retries, later, room: None, saved };
+    let mut saver =
+        Saver { archive, blocks, tables, retries, later, room: None, header_bytes: 0, saved };
     for (_, old, new) in diff(&last.groups, &view.groups) {
         if let Some(old) = old {
             let heir = with_streams_of(view, old);
@@ -119,7 +127,7 @@ pub fn save(
     seconds::double(&mut tables);
     saved.to_erase.extend(saved.to_erase.clone().into_iter().map(seconds::second));
     tables.puts.extend(rows);
-    saved.state_bytes = tables.puts.iter().map(|(_, _, value)| value.len()).sum();
+    saved.state_bytes += tables.puts.iter().map(|(_, _, value)| value.len()).sum::<usize>();
     blocks.batch.removals = tables.removals;
     blocks.batch.puts.extend(tables.puts);
     blocks.commit_with(later.into_iter().flatten().flat_map(seconds::twice))?;
@@ -228,10 +236,15 @@ impl<'a> Saver<'a> {
         self.tables.removals.extend(old.is_none().then_some(names));
         self.put_rows(new, names::pages(names, old_names, new.state()));
         channels::save(self.output(), listed, old.map(|it| it.state()), new.state());
-        let mut header = new.save();
-        let State { roster, bans, invites, .. } = &mut header.state;
-        drop((take(roster), take(bans), take(invites)));
-        let header = (header, &new.retries.leaves, &new.state().makers);
+        let header = table::puts(space, 0, once_with(|| header_of(new)));
+        let bytes = HEADER_BYTES + new.settings_bytes() + new.header_slot_bytes();
+        self.header_bytes += bytes;
+        if self.header_bytes > HELD_HEADER_BYTES_MAX {
+            self.saved.state_bytes += 2 * bytes;
+            self.later.push(Box::new(header));
+        } else {
+            self.tables.puts.extend(header);
+        }
         let delta = old.map(|_| || Parts::of(stream_lists(old, new)));
         let (archive, room) = (self.archive, &mut self.room);
         let take_room = |bytes| {
@@ -239,11 +252,19 @@ impl<'a> Saver<'a> {
             room.checked_sub(bytes).inspect(|left| *room = *left).is_some()
         };
         let output = (&*archive.store, &mut self.tables);
-        if !table::save_delta(output, space, &header, delta, take_room) {
+        if !table::save_delta(output, space, delta, take_room) {
             self.put_rows(new, table::puts(space, 1, cut(stream_lists(None, new))));
         }
         Ok(())
     }
+}
+
+/// Encodes a `StreamHeader`.
+fn header_of(stream: &Stream) -> Vec<u8> {
+    let mut header = stream.save();
+    let State { roster, bans, invites, .. } = &mut header.state;
+    drop((take(roster), take(bans), take(invites)));
+    encode(&(header, &stream.retries.leaves, &stream.state().makers))
 }
 
 /// Those of a `StreamRows`.

@@ -42,21 +42,20 @@ pub fn save<T: Copy, Changes: Into<Parts>>(
     changes: impl Fn(Option<T>) -> Changes,
 ) {
     let delta = old.map(|_| || changes(old).into());
-    if !save_delta((store, batch), space, header, delta, |_| true) {
+    batch.puts.extend(puts(space, 0, [encode(header)]));
+    if !save_delta((store, batch), space, delta, |_| true) {
         batch.puts.extend(puts(space, 1, changes(None).into().0));
     }
 }
 
-/// The part of [`save`] that builds on what is stored. Unless it returns true, a base must follow.
+/// The part of [`save`] that adds rows to what is stored. Unless it returns true, a base must follow.
 /// One that is due is put off unless `take_room` grants the most that it can take.
 pub fn save_delta(
     (store, batch): (&dyn Store, &mut Batch),
     space: Space,
-    header: &impl Serialize,
     delta: Option<impl FnOnce() -> Parts>,
     take_room: impl FnOnce(u64) -> bool,
 ) -> bool {
-    batch.puts.extend(puts(space, 0, [encode(header)]));
     let lengths = store.lengths(space, 1..u64::MAX);
     let base = lengths.iter().position(|length| (*length as usize) < PART_BYTES);
     let (base, deltas) = lengths.split_at(base.map_or(lengths.len(), |last| last + 1));

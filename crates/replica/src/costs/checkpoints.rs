@@ -173,3 +173,18 @@ fn a_log_waits_for_a_checkpoint_that_its_writes_have_outrun() {
     rig.checkpoint();
     assert!(bytes > 4 * MIB && !rig.machine.awaits_checkpoint());
 }
+
+#[test]
+fn headers_that_are_stored_as_they_are_encoded_come_back_and_put_the_next_checkpoint_off() {
+    let mut rig = Rig::new();
+    rig.is_saving_held = true;
+    let circles = Vec::from_iter((0..400).map(|_| rig.circle(owner())));
+    circles.iter().for_each(|circle| rig.write(*circle, [(owner(), message(30_000))]));
+    let slots = |rig: &Rig| Vec::from_iter(circles.iter().map(|circle| rig.slot(*circle, 1)));
+    let before = slots(&rig);
+    rig.checkpoint();
+    let bytes = rig.state.checkpoints.state_bytes.load(std::sync::atomic::Ordering::Relaxed);
+    assert!((24_000_000..27_000_000).contains(&bytes), "{bytes}");
+    rig.restart();
+    assert!(slots(&rig) == before);
+}

@@ -225,6 +225,8 @@ impl guildhall_log::Machine for Machine {
         let state_bytes = self.state.checkpoints.state_bytes.load(Ordering::Relaxed);
         let erasing = self.awaits_erasure() || self.state.checkpoints.has_strays();
         let rewriting = self.state.checkpoints.rewrite.load(Ordering::Relaxed);
+        // The last one's view holds the old version of each stream that has changed since.
+        let frees_memory = self.bytes_since > 0 && self.state.host.shortage.is_on();
         // Replicas apply the same bytes, and should not all be busy saving at one moment.
         let due_bytes =
             (self.state.host.buffer_bytes(CHECKPOINT_BYTES as u64) as usize).max(4 * state_bytes);
@@ -236,7 +238,7 @@ impl guildhall_log::Machine for Machine {
             || self.state.checkpoints.is_asked_for.load(Ordering::Relaxed)
             // Nothing more will come, and the log takes the room that it lacks until this is stored.
             || self.bytes_since > 0 && self.state.usage.sits_out()
-            || (erasing || rewriting) && self.saved_at.elapsed() >= SWEEP_PERIOD
+            || (erasing || rewriting || frees_memory) && self.saved_at.elapsed() >= SWEEP_PERIOD
     }
 
     fn awaits_checkpoint(&self) -> bool {

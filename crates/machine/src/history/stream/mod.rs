@@ -439,6 +439,11 @@ impl Stream {
         self.unsaved.values().map(|block| block.slots.0.len()).sum::<usize>() + self.open.bytes()
     }
 
+    /// The size of the slots that [`Self::save`] gives.
+    pub(crate) fn header_slot_bytes(&self) -> usize {
+        if self.open.is_large() { 0 } else { self.open.bytes() }
+    }
+
     /// The size of the slots in the block that is not full, stored or not.
     pub(crate) fn unfinished_bytes(&self) -> usize {
         self.open.left_out_bytes + self.open.bytes()

@@ -1,11 +1,15 @@
 //! Tails, opens under way and unsaved writes each have a part of the memory, and stop there.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures::future::{BoxFuture, join_all};
 use guildhall_client::View;
-use guildhall_host::{Host, Threads};
-use guildhall_protocol::{Frame, Open, Operation, Policy, Problem, Request, StreamId, TailMode};
+use guildhall_host::{Host, Shortage, Threads};
+use guildhall_protocol::{
+    Content, Frame, Open, Operation, Policy, Problem, Request, StreamId, TailMode,
+};
+use guildhall_trunk::Up;
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 
@@ -166,5 +170,100 @@ fn long_writes_are_refused_while_checkpoints_lag_and_all_else_goes_on() {
         }
         sleep(seconds(1)).await;
         assert!(matches!(write(circle, &long).await, Frame::Verdicts(_)));
+    });
+}
+
+/// Starts `site` again with 16 MiB, of which it uses as many hundredths as the result says.
+async fn with_shortage(site: &Site) -> Arc<AtomicU64> {
+    let percent = Arc::new(AtomicU64::new(0));
+    *site.memory_bytes.lock() = [Some(16 * MIB); 3];
+    site.crash_all();
+    let adapt = |host: Host| {
+        let percent = percent.clone();
+        Host { shortage: Shortage::by(move || percent.load(Ordering::Relaxed)), ..host }
+    };
+    for started in join_all(site.replicas().map(|it| site.try_start_on(it, adapt))).await {
+        started.unwrap();
+    }
+    site.settle().await;
+    percent
+}
+
+#[test]
+fn a_process_that_is_short_of_memory_takes_few_new_tails_and_serves_those_it_has() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let (user, percent) = (scene.member().await, with_shortage(&scene.first).await);
+        let mut session = user.group.resume(&View::default()).await.unwrap();
+        let (wire, at, mut tails) = (scene.wire(None), (&scene.first, 0), Vec::new());
+        let tail = wire.ask(&user.key, open(Vec::new(), Some(TailMode::Full)));
+        for _ in 0..40 {
+            tails.push(wire.begin(at, &tail).await);
+        }
+        sleep(seconds(1)).await;
+        percent.store(70, Ordering::Relaxed);
+        assert!(is_busy(&wire.call(at, &tail).await), "K2605");
+        let position = scene.say("still served").await;
+        reach(&mut session, scene.stream, position).await;
+        percent.store(60, Ordering::Relaxed);
+        assert!(matches!(wire.call(at, &tail).await, Frame::Snapshot { .. }));
+    });
+}
+
+#[test]
+fn a_homes_feeds_together_keep_only_so_much_and_a_reader_who_is_behind_misses_nothing() {
+    lift_quotas();
+    // They may keep 16 MiB, or 2 in a shortage.
+    for (count, percent, is_kept) in [(100, 0, true), (100, 70, false), (440, 0, false)] {
+        run(async move {
+            let scene = Scene::new(Policy::Full).await;
+            let home = scene.home("home").await;
+            let user = scene.resident(&home).await;
+            with_shortage(&home).await.store(percent, Ordering::Relaxed);
+            drop(scene.join(&user).await);
+            let mut channels = Vec::new();
+            for _ in 0..4 {
+                channels.push(scene.owner.create_channel("news", Policy::Full).await.unwrap());
+            }
+            let (request, meter) = (return_of(&user, &channels).await, scene.first.meter());
+            let wire = scene.wire(None);
+            let mut slow = wire.begin((&home, 0), &request).await;
+            drain(&mut slow, seconds(1)).await;
+            let long = format!("unread{}", "x".repeat(50_000));
+            for channel in channels.iter().cycle().take(count) {
+                scene.owner.send_text(*channel, &long).await.unwrap();
+            }
+            sleep(ms(200)).await;
+            let (read, _) = drain(&mut slow, seconds(2)).await;
+            assert_eq!(read.windows(6).filter(|it| it == b"unread").count(), count);
+            let backfills = meter.calls(|it| matches!(it.up(), Some(Up::Backfill { .. })));
+            assert_eq!(backfills.is_empty(), is_kept, "K2606: {count}, {percent}");
+        });
+    }
+}
+
+#[test]
+fn additions_trickle_while_a_shortage_is_severe_and_removals_do_not() {
+    run(async {
+        let scene = Scene::new(Policy::Full).await;
+        let mut members = Vec::new();
+        for _ in 0..20 {
+            members.push(scene.member().await);
+        }
+        let (percent, wire) = (with_shortage(&scene.first).await, scene.wire(None));
+        let taken = async |content: &dyn Fn(&User) -> Content| {
+            let entry = |it| wire.entry(&key_of("owner"), scene.stream, content(it));
+            let requests = Vec::from_iter(members.iter().map(|it| wire.submit(vec![entry(it)])));
+            let answers = join_all(requests.iter().map(|it| wire.call((&scene.first, 0), it)));
+            answers.await.iter().filter(|it| !is_busy(it)).count()
+        };
+        percent.store(70, Ordering::Relaxed);
+        assert_eq!(taken(&|_| text("hello")).await, 20);
+        percent.store(80, Ordering::Relaxed);
+        assert!((1..5).contains(&taken(&|_| text("hello")).await), "K2607");
+        percent.store(90, Ordering::Relaxed);
+        sleep(seconds(1)).await;
+        assert_eq!(taken(&|_| text("hello")).await, 0);
+        assert_eq!(taken(&|it| Content::Ban { user: it.id }).await, 20);
     });
 }
