@@ -49,3 +49,15 @@ Naming a witness closes both rows.
 That was not built, since a standby is mostly dismissed because it is dead. The group would then depend on its witness for good, and would need two rows to name the next standby.
 
 The expected failures are `a_witness_with_nobody_to_ask_that_goes_back_to_a_clean_stop_renews_nothing`, `nor_does_one_that_goes_back_to_before_a_dismissal_give_its_word` and `a_standby_that_goes_back_to_before_a_change_of_witness…`.
+
+## The first row is closed
+
+A server that names no witness now doubts its rows after a stop in good order too, and the log no longer tells the machine how it stopped. `a_witness_with_nobody_to_ask_that_goes_back_to_a_clean_stop_renews_nothing` passes.
+
+**Cost.** While a standby is dead, a plain restart of such a witness stops the group, until the standby is back or a person takes the risk. The same holds with the two swapped. `a_witness_that_restarts_renews_beside_a_dead_standby_only_if_it_names_a_witness` shows both sides.
+
+## An attempt at the second row
+
+A doubted witness or standby was made to hear the group's server again before any rescue may rest on it. The code is in [`fresh-leases.patch`](../decisions/fresh-leases.patch), under `DOUBT`. Both remaining expected failures then passed.
+
+Four of the other 80 stories of leases and standbys failed, all in `saved/standbys.rs`. With it a standby that names no witness, and restarts while the server is dead, cannot rescue without the risk. That trades one promise for another, and it was not searched by the model or the simulation. So it was not kept, and **the second row stays open**.

@@ -31,3 +31,11 @@ The server gets the same bytes in both, and either stops in both or signs in bot
 **Expected failure.** `two_of_three::a_server_stops_once_a_standby_of_the_earlier_release_has_rescued_behind_a_cut`. Its standby is this release's, with the risk taken and its version set back.
 
 A second reader, a model, upheld this. It is a stated limit.
+
+## The safe design, once the standby has been heard
+
+A server that has heard its standby refuse the wire now takes that standby for its lookout, and stores that. So it signs only within 10 s of reaching the standby itself, until that is upgraded. A third server no longer helps. `in_each_order_of_upgrades_a_group_goes_on_and_its_server_stops_once_it_is_cut_off` now demands that.
+
+**Cost.** A dead standby of 0.6.0 stops the group, until `confirm silence` or a dismissal that takes the risk.
+
+**What stays** is a standby that this server has never heard to be of 0.6.0, because the two have been cut off since its own upgrade. The expected failure is of that kind.

@@ -10,3 +10,13 @@ A renewal keeps that number, so it does not bar a standby that has missed one. T
 **What stays.** A word that comes before the successor's first question still stops it.
 
 **Test.** `two_of_three::a_witness_that_is_no_home_gives_no_word_against_a_server_that_has_handed_the_group_on`.
+
+## A word that comes first
+
+**Fixed.** The witness now answers `Refused` once a later server has asked, also to a standby that already has its word. That standby waits 12 s before it serves, so it hears this, cancels a rescue that was signed ahead, and releases the word. The word binds until then.
+
+A successor that reaches neither the witness nor the standby in those 12 s has no lease, and is not healthy. That also ends what [K1944](K1944-a-mass-rescue-takes-a-group-from-its-healthy-successor.md) had left for a group with a witness.
+
+Telling the witness before the release was not built. A handoff that then aborted would leave it refusing every rescue.
+
+The test is `a_word_that_comes_before_the_successors_first_question_takes_no_group_from_it`.

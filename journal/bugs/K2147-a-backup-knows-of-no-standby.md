@@ -16,3 +16,9 @@ A first try asked for any lease that the log lacked. A witness that had been dow
 **Cost.** One call for each reopened group. Whoever knows a group's id can ask the witness whether it has a standby, which the chain shows anyway. They can also plant such a lease, and the operator then needs `--risk-fork`.
 
 **Test.** `two_of_three::nor_is_it_on_the_word_of_a_home_that_has_not_heard_of_the_standby`.
+
+## A planted lease
+
+**Fixed.** A witness keeps which server each row has heard first, by `LeaseStep::WitnessFor`, and counts only the asker's own. The test is `a_lease_that_another_server_has_made_up_holds_no_restore`.
+
+**Cost.** One more stored row for each lease. A lease that a later server has made at the same witness no longer holds the first server's restore. A row from before this release counts for anyone.

@@ -1,6 +1,6 @@
 # K2354: a replay keeps a false copy past a restart
 
-**Open.** Found by the simulation, in one of 10,000 seeds. An honest replica stops itself, and must be refilled. No client got a wrong answer in that run.
+**[Fixed](#the-fix).** Found by the simulation, in one of 10,000 seeds. An honest replica stops itself, and must be refilled. No client got a wrong answer in that run.
 
 A handoff's source sends a run that does not fold, so the target drops its copy. Then most of the target's replicas crash. One has a checkpoint from after that run, and the others replay it.
 
@@ -16,3 +16,9 @@ The row decides where streams jump, and `until` covers the times of a copy's com
 The first guess was that a refill had lost something. Printing each row of the digests showed that only this one differed.
 
 The expected failure is `replicas_agree_after_a_crash_that_follows_a_false_copy`.
+
+## The fix
+
+The second option was built, under `Rule::RestartsReadNoCopies`. `arrivals` takes each offer whose tenure has not begun, and a chain that names a standby stands for a standby's first copy. The test is the former expected failure.
+
+It costs a needless jump when a handoff succeeds whose earlier attempt was abandoned before a restart.

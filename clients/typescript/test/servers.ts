@@ -2,7 +2,7 @@
 
 import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { appendFileSync, mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { appendFileSync, cpSync, mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { connect, createServer, type Server, type Socket } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -117,6 +117,21 @@ export function startServers(program = findProgram()) {
             if (/(^|\/)replica-\d$/.test(path)) rmSync(join(root, path), { recursive: true });
           await owner("restore", backup, ...config, "--replica", "0");
           await start();
+        };
+      },
+      /** The result takes all replicas back to their files of now. Nothing is held, as after a snapshot of their disks. */
+      async snapshot(): Promise<() => Promise<void>> {
+        const copy = mkdtempSync(join(directory, "snapshot-"));
+        await kill(running);
+        cpSync(root, copy, { recursive: true });
+        await start();
+        return async () => {
+          await kill(running);
+          rmSync(root, { recursive: true });
+          cpSync(copy, root, { recursive: true });
+          const started = start().then(() => true);
+          while (!(await Promise.race([started, setTimeout(200, false)])))
+            await owner("server", "confirm", "copies", ...config).catch(() => {});
         };
       },
       reopenAnyway: () => owner("server", "reopen", "--anyway", ...config),

@@ -41,6 +41,7 @@ impl Authority {
             self.replica.spawn(guildhall_replica::watch_alarms(self.replica.clone()));
             self.replica.spawn(crate::starts::record_starts(self.clone()));
             self.replica.spawn(crate::twins::announce(self.clone()));
+            self.replica.spawn(crate::witness_time::keep_asking(self.clone()));
         }
     }
 
@@ -277,7 +278,9 @@ impl Authority {
             PeerRequest::Waypoints { tenure, attempt, rows } => {
                 handoff::take_waypoints(&self.tenure(tenure), caller, attempt, rows).await?
             }
-            PeerRequest::OtherLease { group, records } => self.other_lease(group, records).await?,
+            PeerRequest::OtherLease { group, records } => {
+                self.other_lease(caller, group, records).await?
+            }
             PeerRequest::Waits { tenure, attempt, waits } => {
                 handoff::take_waits(&self.tenure(tenure), caller, attempt, waits).await?
             }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::future::{join_all, try_join_all};
 use guildhall_flow::RETRY_MAX;
 use guildhall_machine::history::{ReadError, Reader};
-use guildhall_machine::{Command, Halt, Known, Outcome, TenureId};
+use guildhall_machine::{Command, Known, Outcome, TenureId};
 use guildhall_protocol::{
     Chain, ChainPart, Charter, Claim, Endorsement, Frame, Genesis, GroupId, Problem, SecretKey,
     Signed, Statement, Tagged,
@@ -210,10 +210,8 @@ impl Authority {
         if self.lacks(shown, is_live).await? {
             let (group, tenure) = (shown.group, tenure_of(shown));
             tracing::error!(%group, "stopping the group: this server has lost commits that it signed");
-            self.replica
-                .shard(group)
-                .propose(&Command::Halt { tenure, halt: Halt::LostCommits })
-                .await?;
+            let halt = self.tenure(tenure).halt_for_loss_of(shown).await;
+            self.replica.shard(group).propose(&Command::Halt { tenure, halt }).await?;
         }
         Ok(())
     }
@@ -223,9 +221,13 @@ impl Authority {
     async fn lacks(self: &Arc<Self>, shown: &Statement, is_live: bool) -> Result<bool, ReadError> {
         let cut = self.tenure(tenure_of(shown)).glance();
         let Some(cut) = cut.filter(|cut| cut.group.tenure.governs()) else { return Ok(false) };
-        let heads = Vec::from_iter(
-            shown.commits().filter(|head| !cut.group.may_have_erased(head, shown, cut.time)),
-        );
+        // It is no older than the cut, so it has each erasure that the cut has.
+        let view = self.replica.shard(shown.group).view();
+        let heads = Vec::from_iter(shown.commits().filter(|head| {
+            !cut.group.may_have_erased(head, shown, cut.time)
+                || !view.may_have_erased_since(&cut.group, head.stream, shown.time)
+        }));
+        drop(view);
         let lacks_any = move |archive: &_, reach| {
             for head in &heads {
                 let stream = cut

@@ -26,6 +26,7 @@ mod lease_lines;
 mod leases;
 mod local_tenure;
 mod losses;
+mod lost_heads;
 mod moment;
 mod named_witness;
 mod openings;
@@ -59,6 +60,7 @@ mod vouch_trees;
 mod vouches;
 mod vouching;
 mod withdrawals;
+mod witness_time;
 mod witnessed;
 mod witnesses;
 

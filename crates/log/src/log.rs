@@ -235,6 +235,11 @@ impl<M: Machine> Log<M> {
         self.0.replica.time.lock().leaps()
     }
 
+    /// The start of such a span that has not ended yet.
+    pub fn doubted_since(&self) -> Option<u32> {
+        self.0.replica.time.lock().doubted_since()
+    }
+
     /// What the time has leapt over after a stop of all replicas, without the operator's word for it, up
     /// to the last call of [`Self::now`]. Earlier commands may not have aged by that much.
     pub fn outages(&self) -> Vec<Range<u32>> {

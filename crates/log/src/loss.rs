@@ -39,10 +39,6 @@ impl Findings {
         self.0.send_modify(|terms| *terms = Terms { found: terms.found.max(term), recorded: term });
     }
 
-    pub fn is_any_recorded(&self) -> bool {
-        self.0.borrow().recorded > 0
-    }
-
     pub fn unrecorded(&self) -> Option<u64> {
         let Terms { found, recorded } = *self.0.borrow();
         (found > recorded).then_some(found)

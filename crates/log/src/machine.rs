@@ -15,8 +15,8 @@ pub trait Restarts: Send + Sync {
     fn origin(&self, history: History) -> crate::Origin;
 
     /// The command that records the restart of `term`. It may be applied more than once, and late.
-    /// It `is_clean` if all those voters are known to have stopped in good order. The log has switched on `set`.
-    fn command(&self, history: History, term: u64, is_clean: bool, set: u32) -> Bytes;
+    /// The log has switched on `set`.
+    fn command(&self, history: History, term: u64, set: u32) -> Bytes;
 }
 
 /// A deterministic state machine. Its methods never block: slow work is in the futures and

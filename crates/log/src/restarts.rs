@@ -71,13 +71,7 @@ pub fn step(replica: &Replica) -> u64 {
 /// The term of a restart that still needs its record, and that.
 pub fn due(replica: &Replica) -> Option<(u64, Bytes)> {
     let (term, history) = (replica.restarts.unrecorded()?, replica.wal.progress().history?);
-    // Of any but the one in which it was started, it knows only the term.
-    let is_first = !replica.restarts.is_any_recorded();
-    let is_clean = is_first && replica.state.lock().restart == Some(Origin::Clean);
-    Some((
-        term,
-        replica.on_restart.as_ref()?.command(history, term, is_clean, replica.wal.switched_on()),
-    ))
+    Some((term, replica.on_restart.as_ref()?.command(history, term, replica.wal.switched_on())))
 }
 
 /// Commits the record of a restart that still needs one. `None` unless this replica leads.

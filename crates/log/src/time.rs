@@ -280,6 +280,10 @@ impl AgreedTime {
         self.leap(earliest);
     }
 
+    pub fn doubted_since(&self) -> Option<u32> {
+        self.doubts.since
+    }
+
     pub fn leaps(&self) -> Vec<Range<u32>> {
         let spans = self.doubts.leaps.iter().map(|&(start, end)| start..end);
         spans.filter(|span| !span.is_empty()).collect()

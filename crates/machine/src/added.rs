@@ -17,6 +17,8 @@ pub(crate) enum Table {
     Beginning,
     UntoldJoins,
     UntoldCount,
+    ErasedCircles,
+    LeaseAuthorities,
 }
 
 /// What makes `new` of `old`. A row that has gone is empty.

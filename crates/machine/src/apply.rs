@@ -16,6 +16,7 @@ impl View {
     pub fn apply(&mut self, time: Time, command: Command, changes: &mut Changes) -> Outcome {
         self.note_beginning(time);
         self.time = time;
+        self.begin_dating_erasures();
         if self.rules().has(Rule::Ancestry) {
             self.lineage = self.lineage.begun(&self.groups);
         }
@@ -48,6 +49,7 @@ impl View {
                 self.restarted((branch, term), salt, keeps_leases, changes)
             }
             Command::Tick => Some(Outcome::Done),
+            Command::TimeConfirmed => Some(self.confirm_outages()),
             Command::MarkHold => {
                 if self.ticks.is_blank() {
                     Arc::make_mut(&mut self.ticks).settle(1);

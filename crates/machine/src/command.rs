@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{Ancestry, Checked, Demands, Halt, Incoming, Known, Misdated, Refused, Roll, TenureId};
 
+/// The set of commands that brings this release's rules.
+pub const RULES_SET: u32 = 3;
+
 /// Signatures, chains and links in a command were checked by the replica that proposed it. Any
 /// command may be applied twice. A `salt` seeds the entries that the tenure key signs, and begins
 /// with the proposer's [`Process`](crate::Process). One that is all random is as from a new process.
@@ -251,6 +254,8 @@ pub enum Command {
     StoodIn {
         run: u64,
     },
+    /// The operator has confirmed the time, and so the outages that groups have brought from other servers.
+    TimeConfirmed,
 }
 
 impl Command {
@@ -259,7 +264,12 @@ impl Command {
         match self {
             Self::Sleep(crate::SleepStep::Advance { .. }) => Some(crate::RULES_SET),
             Self::Sleep(_) => Some(crate::Sleeper::COMMAND_SET),
-            Self::StoodIn { .. } => Some(crate::RULES_SET),
+            Self::StoodIn { .. } => Some(RULES_SET),
+            Self::Halt { halt: Halt::LostSince(_), .. } | Self::TimeConfirmed => Some(RULES_SET),
+            Self::Leases { steps, .. } => {
+                let is_later = |it| matches!(it, &crate::LeaseStep::WitnessFor { .. });
+                steps.iter().any(is_later).then_some(RULES_SET)
+            }
             _ => None,
         }
     }

@@ -97,6 +97,7 @@ impl Command {
             StoreLoss(loss) => Some(loss.chain.group()),
             BeginLoss { group, .. } | DropRival { group, .. } => Some(*group),
             Tick
+            | TimeConfirmed
             | Sleep(_)
             | Ticked { .. }
             | MarkHold

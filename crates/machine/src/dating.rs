@@ -29,7 +29,15 @@ impl Misdated {
     pub fn everything(by_s: u32) -> Self {
         Self { start: 0, end: Time::MAX, by_s }
     }
+
+    /// All from before an outage that no operator has confirmed.
+    pub fn outage(span: std::ops::Range<Time>) -> Self {
+        Self { start: OUTAGE, end: span.end, by_s: span.end - span.start }
+    }
 }
+
+/// The `start` that marks an [outage](Misdated::outage). To earlier releases it is as good as 0.
+const OUTAGE: Time = 1;
 
 /// How a tenure's dates relate to its log's time. In a group's first tenure they are the same.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -54,6 +62,16 @@ impl Dating {
 
     pub(super) fn inherited(&self) -> &[Misdated] {
         &self.inherited
+    }
+
+    /// By how much purges are late, for outages at earlier servers that nobody has confirmed.
+    pub fn unconfirmed_outage_s(&self) -> u32 {
+        let outages = self.inherited.iter().filter(|it| it.start == OUTAGE);
+        outages.fold(0, |sum, it| sum.saturating_add(it.by_s))
+    }
+
+    pub(super) fn confirm_outages(&mut self) {
+        self.inherited.retain(|it| it.start != OUTAGE);
     }
 
     /// The tenure begins at the log's time `now`, after seals of the time `sealed`.
@@ -94,7 +112,7 @@ impl Dating {
     }
 
     /// The date of what is committed at the log's time `time`.
-    pub(super) fn date(&self, time: Time) -> Time {
+    pub fn date(&self, time: Time) -> Time {
         time.saturating_add_signed(self.lead_s(time))
     }
 
@@ -109,7 +127,7 @@ impl Dating {
     /// The dates that are too early, latest first, if `leaps` are those of the log.
     fn spans(&self, leaps: &[Misdated], gained: Option<Misdated>) -> Vec<Misdated> {
         let own = leaps.iter().filter(|leap| leap.end > self.began).map(|leap| Misdated {
-            start: self.date(leap.start),
+            start: if leap.start == OUTAGE { OUTAGE } else { self.date(leap.start) },
             end: self.date(leap.end),
             by_s: leap.by_s,
         });
@@ -120,7 +138,8 @@ impl Dating {
             && let Some(oldest) = all.pop()
             && let Some(next) = all.last_mut()
         {
-            next.start = next.start.min(oldest.start);
+            let is_mixed = (next.start == OUTAGE) != (oldest.start == OUTAGE);
+            next.start = if is_mixed { 0 } else { next.start.min(oldest.start) };
             next.by_s = next.by_s.saturating_add(oldest.by_s);
         }
         all

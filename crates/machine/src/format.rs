@@ -5,6 +5,7 @@ use guildhall_protocol::{
     Content, DecodeError, Entry, FORMAT_1, FORMAT_2, FORMAT_3, FORMAT_4, decode, encode,
 };
 
+use super::command::RULES_SET;
 use super::legacy::format1;
 use super::{Command, Process, View};
 
@@ -14,9 +15,6 @@ pub const FORMAT: u8 = 6;
 /// The format of commands that are applied by this release's rules. They are laid out as those of
 /// [`FORMAT`], which a log goes on using until it has switched on [`RULES_SET`].
 const RULES_FORMAT: u8 = 7;
-
-/// The set of commands that brings this release's rules.
-pub const RULES_SET: u32 = 3;
 
 /// Begins a command, before its format. Format 1 began with the variant, which is under 8.
 const VERSIONED: u8 = 0xff;
@@ -148,6 +146,10 @@ pub(crate) enum Rule {
     MarksAlwaysFit,
     /// An owner can withdraw the entry that would begin her group.
     FoundersWithdraw,
+    /// A log keeps when it has erased circles.
+    ErasuresAreDated,
+    /// A restart reads no unfinished copy, which a replay may not have folded yet.
+    RestartsReadNoCopies,
 }
 
 impl Rule {
@@ -177,7 +179,7 @@ impl Rule {
             MarksAlwaysFit => 7,
             ProvisionalTicksApart => 7,
             HeadsOutlastAccounts => 7,
-            BeginningsRise | HolesTakeNoNames => 7,
+            BeginningsRise | ErasuresAreDated | HolesTakeNoNames | RestartsReadNoCopies => 7,
             LinksStopTogether | UsesEndWithStays => 6,
             AllowancesTravel | PassesSpentTogether | TimeoutsLeaveRoom => 7,
         }

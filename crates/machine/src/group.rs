@@ -184,6 +184,8 @@ pub enum Halt {
     /// It stopped for that reason, and is kept only for circles of which the owner may not know. So she
     /// is answered as if it were erased, and only the operator can have the group go on from it.
     Veiled(Box<Halt>),
+    /// As `LostCommits`, and it has all that was saved before this time.
+    LostSince(Time),
 }
 
 impl TenureState {

@@ -73,7 +73,7 @@ impl View {
     fn hold_as(&mut self, halt: impl Fn(Box<Phase>) -> Halt, changes: &mut Changes) {
         // Their tenures may have begun since.
         self.stored_losses.clear();
-        self.leases.forget();
+        self.forget_leases();
         let tenures = self.groups.values().map(|group| group.tenure.clone());
         for tenure in tenures.filter(|tenure| tenure.may_have_gone_on()).collect::<Vec<_>>() {
             let held = halt(Box::new(tenure.phase.clone()));

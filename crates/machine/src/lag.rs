@@ -34,6 +34,7 @@ impl View {
     pub fn copied(&self, copy: &Group) -> Time {
         let time = match copy.tenure.phase {
             Phase::Halted(Halt::Restored { copied, .. }) if !copy.tenure.is_copy() => copied,
+            Phase::Halted(Halt::LostSince(copied)) => copied,
             _ => self.last_cut(copy).timing().map_or(copy.last_written(), |it| it.shown),
         };
         time - time % 60

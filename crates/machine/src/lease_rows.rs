@@ -114,4 +114,11 @@ pub enum LeaseStep {
     End(LeaseId, Question<Hint>),
     /// Keeps a rescue that its owner has signed ahead, with this key.
     Keep(PublicKey, Box<Signed<LossOrder>>),
+    /// As `Witness`, for a question of `authority`'s. The log keeps which one its row has heard first.
+    WitnessFor {
+        authority: PublicKey,
+        id: LeaseId,
+        nonce: Nonce,
+        question: Question<Hint>,
+    },
 }

@@ -3,11 +3,13 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use guildhall_protocol::{GroupId, Hash, Hint, Record, Tag, Tagged, hash};
+use bytes::Bytes;
+use guildhall_protocol::{GroupId, Hash, Hint, PublicKey, Record, Tag, Tagged, encode, hash};
 use guildhall_tenure::lease::{
     Attempt, Holder, HolderInput, LeaseId, Standby, StandbyInput, Witness,
 };
 
+use crate::added::Table;
 use crate::{HolderRow, LeaseStep, Phase, StandbyRow, TenureState, View};
 
 /// The rows that a server keeps as a witness. Past this, further groups find no witness in it.
@@ -19,6 +21,10 @@ pub fn lease_names(group: GroupId, records: usize) -> RangeInclusive<u64> {
     let Hash(bytes) = hash(Tag::Server, &("lease", group));
     let first = u64::from_le_bytes(std::array::from_fn(|index| bytes[index])) << u16::BITS;
     first | u64::from(u16::try_from(records).unwrap_or(u16::MAX))..=first | u64::from(u16::MAX)
+}
+
+fn authority_key(id: LeaseId) -> Bytes {
+    encode(&(Table::LeaseAuthorities as u8, id)).into()
 }
 
 impl TenureState {
@@ -35,7 +41,7 @@ impl View {
     /// See [`crate::Command::Leases`].
     pub(super) fn lease_steps(&mut self, branch: u64, steps: Vec<LeaseStep>) {
         if std::mem::replace(&mut self.leases.branch, branch) != branch {
-            self.leases.forget();
+            self.forget_leases();
         }
         steps.into_iter().for_each(|step| _ = self.lease_step(step));
     }
@@ -82,7 +88,19 @@ impl View {
             }
             LeaseStep::End(id, question) => {
                 self.leases.witnesses.get(&id)?.ends_with(&question).then_some(())?;
+                self.added.remove(&authority_key(id));
                 self.leases.witnesses.remove(&id).map(drop)
+            }
+            LeaseStep::WitnessFor { authority, id, nonce, question } => {
+                let has_heard = |view: &Self| {
+                    view.leases.witnesses.get(&id).is_some_and(Witness::has_heard_authority)
+                };
+                let had_heard = has_heard(self);
+                self.lease_step(LeaseStep::Witness { id, nonce, question })?;
+                if has_heard(self) && !had_heard {
+                    self.added.insert(authority_key(id), Bytes::copy_from_slice(&authority.0));
+                }
+                Some(())
             }
             LeaseStep::Keep(key, order) => {
                 let group = order.value.group;
@@ -90,6 +108,21 @@ impl View {
                 self.leases.orders.insert(group, (key, order.into()));
                 Some(())
             }
+        }
+    }
+
+    /// Whether the witness's row `id` may have been made for `server`. Earlier releases did not keep that.
+    pub fn may_be_lease_of(&self, id: LeaseId, server: PublicKey) -> bool {
+        self.added.get(&authority_key(id)).is_none_or(|it| *it == server.0[..])
+    }
+
+    /// See [`crate::Leases::forget`].
+    pub(crate) fn forget_leases(&mut self) {
+        self.leases.forget();
+        let tag = Table::LeaseAuthorities as u8;
+        let keys = self.added.range(Bytes::copy_from_slice(&[tag])..).map(|it| it.0.clone());
+        for key in Vec::from_iter(keys.take_while(|it| it[0] == tag)) {
+            self.added.remove(&key);
         }
     }
 

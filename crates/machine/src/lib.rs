@@ -34,6 +34,7 @@ mod directory;
 mod dormant;
 mod due;
 mod emptied;
+mod erased;
 mod fate;
 mod fields;
 mod finality;
@@ -62,6 +63,7 @@ mod newcomers;
 mod obey;
 mod offers;
 mod orders;
+mod outages;
 mod owing;
 mod owner_key;
 mod panics;
@@ -121,8 +123,8 @@ pub use checkpoint::{
     unused,
 };
 pub use command::{
-    Command, Foretold, HomeStep, LostKey, NextStep, Outcome, SourceStep, TargetStep, Withdrawal,
-    Write, Written,
+    Command, Foretold, HomeStep, LostKey, NextStep, Outcome, RULES_SET, SourceStep, TargetStep,
+    Withdrawal, Write, Written,
 };
 pub use contain::Undo;
 pub use cuts::BACKLOG_BYTES_MAX;
@@ -135,7 +137,7 @@ pub use due::{Due, LogTime};
 pub use finality::{Finality, Sender};
 pub use foretold::FORETOLD_MAX;
 pub use format::FORMAT as DATA_FORMAT;
-pub use format::{FORMAT, RULES_SET};
+pub use format::FORMAT;
 pub use group::{Aborted, Attempt, Following, Group, Halt, Incoming, Phase, TenureId, TenureState};
 pub use homes::{HomeRow, Kept};
 pub use key_rows::{KEY_ROW_BYTES, KeyRow, KeyRows, KeyStep};

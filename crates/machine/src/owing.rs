@@ -7,7 +7,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use guildhall_protocol::{Chain, Content, Index, Positions, Slot, StreamId, decode};
+use guildhall_protocol::{Chain, Content, Index, Owed, Positions, Slot, StreamId, decode};
+use imbl::OrdMap;
 
 use crate::format::{Rule, Rules};
 use crate::history::{Stream, merged};
@@ -33,6 +34,23 @@ impl Stream {
         let held = positions.start..positions.end.min(self.size());
         let new = self.owed.first_unexpected(held.start, *purge)..held.end;
         (*purge >= self.size() && !new.is_empty()).then_some(new)
+    }
+
+    /// Loses the texts that the same stream at another replica has lost to purges which it awaits. No
+    /// commit shows those, so a copy that was made by commits still has them.
+    pub fn follow_owed(&mut self, owed: &Owed, names: &OrdMap<(u64, u64), ()>) {
+        let is_new = |(run, purge): &(Positions, u64)| {
+            self.owed.first_unexpected(run.start, *purge) < run.end.min(self.size())
+        };
+        for (run, purge) in Vec::from_iter(owed.all().filter(is_new)) {
+            self.withhold_ahead(&run, purge);
+        }
+        self.owed.put_in_order();
+        for &(purge, slot) in names.keys() {
+            if purge == self.size() && self.holds_name_at(slot) {
+                self.strip_ahead(slot);
+            }
+        }
     }
 
     /// The positions in `found`, and those that await a purge. More may since the search was made.

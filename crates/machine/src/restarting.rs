@@ -6,6 +6,7 @@ use std::sync::Arc;
 use guildhall_protocol::limits::JUMPS_MAX;
 use guildhall_protocol::{Salt, Time};
 
+use crate::format::Rule;
 use crate::{Changes, Group, Halt, Outcome, Phase, Restart, TenureId, View};
 
 fn latest_time(group: &Group) -> Time {
@@ -39,20 +40,31 @@ impl View {
             self.set_phase(id, Phase::Halted(Halt::Held(before)), changes);
         }
         // The log's own time counts too, or a new stream could show when a hidden one was last written.
-        let times = self.groups.values().map(|it| latest_time(it));
+        let skips_copies = self.rules().has(Rule::RestartsReadNoCopies);
+        let is_read = |it: &&Arc<Group>| !(skips_copies && it.is_unfinished_copy());
+        let times = self.groups.values().filter(is_read).map(|it| latest_time(it));
         let until = times.fold(self.time.saturating_sub(1), Time::max);
         let in_phase = |is_it: fn(&Phase) -> bool| {
             let groups = self.groups.values().filter(|it| is_it(&it.tenure.phase));
             BTreeSet::from_iter(groups.map(|it| it.id()))
         };
-        let arrivals = in_phase(|phase| matches!(phase, Phase::Incoming(_)));
+        let mut arrivals = in_phase(|phase| matches!(phase, Phase::Incoming(_)));
+        let mut has_any = self.groups.values().any(|it| is_read(&it));
+        // A replay may still hold a copy that its runs have ended. So the offers and the chains speak for those.
+        if skips_copies {
+            arrivals.retain(|id| is_read(&&self.groups[id]));
+            let offers =
+                self.offers.iter().map(|(&group, &(number, _))| TenureId { group, number });
+            arrivals.extend(offers.filter(|id| !self.has_activated(*id)));
+            has_any |= !arrivals.is_empty()
+                || self.directory.iter().any(|(_, it)| it.chain.provisions().standby.is_some());
+        }
         // Their heads are fixed, and the target would go on from there with no jump. So these abort.
         for id in in_phase(|phase| matches!(phase, Phase::Frozen(_))) {
             Arc::make_mut(&mut self.group_mut(id)?.tenure).release_by = 0;
         }
         // With no group there is nothing to jump, however soon one is founded.
-        let (until, time) =
-            if self.groups.is_empty() { (0, None) } else { (until, Some(self.time)) };
+        let (until, time) = if has_any { (until, Some(self.time)) } else { (0, None) };
         self.restart = Some(Arc::new(Restart { branch, term, salt, time, until, arrivals }));
         Some(Outcome::Done)
     }

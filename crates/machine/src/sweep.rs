@@ -194,12 +194,14 @@ impl View {
         let is_counted = self.rules().has(Rule::Ancestry);
         let group = self.group_mut(id)?;
         let awaits_standby = !is_confirmed && group.tenure.standby().is_some();
+        let mut erased = Vec::new();
         for name in circles {
             if !awaits_standby
                 && group.streams.get(name).is_some_and(|circle| group.may_erase(circle, now))
                 && let Some(circle) = group.streams.remove(name)
             {
                 group.circles.remove(*name, circle.state());
+                erased.push(*name);
                 if is_counted {
                     Arc::make_mut(&mut group.tenure).ancestry.erased += circle.size();
                 }
@@ -211,6 +213,7 @@ impl View {
         if group.tenure.refusals.has_expired(now) {
             Arc::make_mut(&mut group.tenure).refusals.forget_before(now);
         }
+        erased.into_iter().for_each(|circle| self.note_erasure(circle));
         self.erasures += 1;
         Some(Outcome::Done)
     }

@@ -81,7 +81,10 @@ impl Update {
     /// The new view, given the old one and each of the manifest's streams in order. It shares with
     /// `old` whatever is the same, so a checkpoint writes only the rest.
     pub fn apply(self, old: &View, mut streams: Vec<Stream>) -> View {
-        let Manifest { outline, accounts, meters, .. } = self.manifest;
+        let Manifest { outline, accounts, meters, owed, awaited_names, .. } = self.manifest;
+        for (stream, (owed, names)) in streams.iter_mut().zip(owed.iter().zip(&awaited_names)) {
+            stream.follow_owed(owed, names);
+        }
         streams.iter_mut().zip(meters).for_each(|(stream, meters)| stream.set_meters(meters));
         let (mut part, mut kept) = (outline.filled(accounts, streams), old.clone());
         let Some(erased) = self.erased else { return part.sharing(old) };

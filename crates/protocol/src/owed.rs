@@ -117,6 +117,11 @@ impl Owed {
         self.0.range(position..).flat_map(|(_, runs)| runs.iter().cloned())
     }
 
+    /// Each run, with the purge that it awaits.
+    pub fn all(&self) -> impl Iterator<Item = (Positions, u64)> {
+        self.0.iter().flat_map(|(purge, runs)| runs.iter().map(|run| (run.clone(), *purge)))
+    }
+
     /// The first position from `start` on that `purge` is not yet expected to take.
     pub fn first_unexpected(&self, start: u64, purge: u64) -> u64 {
         if let Some(runs) = self.0.get(&purge).filter(|_| self.2 == Order::Kept) {

@@ -64,7 +64,7 @@ impl Shard {
     /// The log's times that may be younger than they seem, up to the last look at its time.
     pub fn misdated(&self) -> Vec<Misdated> {
         let row = |start, end, by_s| Misdated { start, end, by_s };
-        let outages = self.log.outages().into_iter().map(|it| row(0, it.end, it.end - it.start));
+        let outages = self.log.outages().into_iter().map(Misdated::outage);
         let leaps = self.log.leaps().into_iter().map(|it| row(it.start, it.end, u32::MAX));
         // An outage goes before the leap that a witness agreed to, or earlier commits would be spared twice.
         outages.chain(leaps).collect()

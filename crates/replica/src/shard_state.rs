@@ -99,13 +99,7 @@ impl guildhall_log::Restarts for ShardState {
         self.stop_marks.origin(history)
     }
 
-    fn command(
-        &self,
-        history: guildhall_log::History,
-        term: u64,
-        is_clean: bool,
-        set: u32,
-    ) -> bytes::Bytes {
+    fn command(&self, history: guildhall_log::History, term: u64, set: u32) -> bytes::Bytes {
         // A restored machine's randomness may be its snapshot's.
         let (mut salt, now) = (self.salt(), self.host.clock.wall().as_nanos() as u64);
         salt.iter_mut().rev().zip(now.to_le_bytes()).for_each(|(byte, it)| *byte ^= it);
@@ -113,7 +107,7 @@ impl guildhall_log::Restarts for ShardState {
             branch: history.branch,
             term,
             salt,
-            keeps_leases: is_clean || self.config.has_witness(),
+            keeps_leases: self.config.has_witness(),
         };
         command.encode_for(set, Some(self.process()))
     }

@@ -59,7 +59,8 @@ pub use status::{FullGroup, GroupStatus, Status, Unreached};
 pub mod peers {
     pub use guildhall_copy::Wanted;
     pub use guildhall_home::SiblingRequest;
-    pub use guildhall_machine::{Foretold, NextStep, Refused, Run, TenureId};
+    pub use guildhall_machine::{Foretold, NextStep, Refused, Run, TenureId, lease_names};
+    pub use guildhall_replica::lease_round::{Role, Round};
     pub use guildhall_replica::peer::{
         Assembly, Fragment, Heard, PeerFrame, PeerRequest, ReplicaRequest,
     };

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use guildhall_authority::{Reopening, Risk};
 use guildhall_log::{Doubt, Members};
-use guildhall_machine::Command;
+use guildhall_machine::{Command, RULES_SET};
 use guildhall_protocol::{GroupId, Problem, PublicKey, Time};
 use guildhall_replica::ArrangeError;
 
@@ -33,7 +33,10 @@ impl Server {
         if shards.iter().filter(|shard| shard.log.confirm_time(time)).count() < shards.len() {
             return Err(ConfirmTimeError::Differs);
         }
-        let ticks = shards.iter().map(|shard| shard.propose(&Command::Tick));
+        let ticks = shards.iter().map(|shard| match shard.log.switched_on() >= RULES_SET {
+            true => shard.propose(&Command::TimeConfirmed),
+            false => shard.propose(&Command::Tick),
+        });
         futures::future::try_join_all(ticks).await.map(drop).or(Err(ConfirmTimeError::Unsaved))
     }
 

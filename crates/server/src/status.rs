@@ -246,7 +246,9 @@ fn cause_of(halt: &Halt) -> &'static str {
             "stopped: a former standby's or target's copy, which may have commits that the group has lost"
         }
         Halt::Veiled(halt) => cause_of(halt),
-        Halt::LostCommits => "stopped: shown a head that it signed and has lost",
+        Halt::LostCommits | Halt::LostSince(_) => {
+            "stopped: shown a head that it signed and has lost"
+        }
     }
 }
 
@@ -294,7 +296,11 @@ impl Server {
 
     /// The replica's status.
     pub fn status(&self) -> Status {
-        let logs: Vec<_> = self.replica.shards.iter().map(|shard| shard.status()).collect();
+        let mut logs: Vec<_> = self.replica.shards.iter().map(|shard| shard.status()).collect();
+        for (log, shard) in logs.iter_mut().zip(&self.replica.shards) {
+            let inherited_s = shard.view().unconfirmed_outage_s();
+            log.unconfirmed_outage_s = log.unconfirmed_outage_s.saturating_add(inherited_s);
+        }
         let views: Vec<_> = self.replica.shards.iter().map(|shard| shard.state.census()).collect();
         let groups = || {
             let of = |(view, census): &'_ (Arc<View>, Census)| {

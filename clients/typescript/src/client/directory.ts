@@ -10,6 +10,7 @@ import { type InviteLink, isValidHint } from "../rules/link.js";
 import { Chain, verifyCard } from "../verify/chain.js";
 import { goesOnFrom } from "../verify/settlement.js";
 import type { Verified } from "../verify/verified.js";
+import type { Statement } from "../wire/frames.js";
 import type { Card, ChainPart, Hint } from "../wire/records.js";
 import type { Lookup, Request } from "../wire/requests.js";
 import { type Hash, type Key, type Signed, ZERO } from "../wire/state.js";
@@ -266,9 +267,9 @@ export class Directory {
     if (!this.usable) throw new Behind();
   }
 
-  /** Shows a server the whole chain. Nothing depends on its answer. */
-  async show(link: Link): Promise<void> {
-    const request = { kind: "Witness", group: this.group, chain: this.known, statement: null } as const;
+  /** Shows a server the whole chain, and perhaps a statement of its own. Nothing depends on its answer. */
+  async show(link: Link, statement: Signed<Statement> | null = null): Promise<void> {
+    const request = { kind: "Witness", group: this.group, chain: this.known, statement } as const;
     await runErrand(({ signal }) => link.call(request, { signal }), SHOWING_MS, never());
   }
 

@@ -24,6 +24,8 @@ const HEADS_MAX = 4096;
 /** Receipts, pages and the tail are each verified alone. This is where they meet. */
 export class Ledger {
   readonly receipts = new Receipts();
+  /** Is told of a statement whose head has met a rival. */
+  contradicted: (statement: Signed<Statement>) => void = () => {};
   /**
    * Circles of which a former authority showed another history, each with the first position in dispute. It may have
    * begun after the handoff, or the present authority may have erased its past and called it new. So the heads are kept
@@ -112,8 +114,10 @@ export class Ledger {
     const name = `${stream} ${position}`;
     const earlier = this.heads.get(name);
     const first = earlier?.statement;
-    const forked = (first?: Signed<Statement> | null) =>
-      new Forked(first && second ? encode(Evidence, { kind: "Fork", group, records, first, second }) : null);
+    const forked = (first?: Signed<Statement> | null) => {
+      if (first) this.contradicted(first);
+      return new Forked(first && second ? encode(Evidence, { kind: "Fork", group, records, first, second }) : null);
+    };
     if (earlier && earlier.id !== id) throw forked(first);
     const kept = this.receipts.of(stream).find((kept) => kept.position === position && kept.id !== id);
     if (kept) throw forked(kept.statement);

@@ -34,6 +34,7 @@ import type { Reply, Requester } from "./requester.js";
 import type { Terms, Won } from "./routed.js";
 import { heldIn, type SavedHeads } from "./saved.js";
 import { failedAs, type History, isAboutHeads, isBreak, sealWithout, Unsealed } from "./seals.js";
+import { disowned, statementsOf } from "./showing.js";
 import { excerptStatements, trim } from "./trim.js";
 import { Turns } from "./turns.js";
 
@@ -477,6 +478,7 @@ export class GroupReader {
     const { chain, ledger } = this.requester;
     if (!chain || !isAboutHeads(error)) throw error;
     if (asked) this.checkUndisputed(asked);
+    await this.requester.showing.finish();
     if (failedAs(error, "Fork")) await this.seekProof(signal);
     // It takes the authority's history as it is, and holds its answers to each other.
     const reader = new GroupReader(this.requester.blank());
@@ -630,6 +632,8 @@ export class GroupReader {
         return snapshot;
       } catch (error) {
         if (!isBreak(error)) throw error;
+        if (frame.kind === "Snapshot")
+          void this.requester.showing.show(disowned([...held.values(), ...promised], frame.statement.value.heads));
         ledger.keepProof(chain, held, frame);
         const tried = tries.get(ask.nonce);
         if (tried) ledger.keepRollback(chain, tried.named, { ask, precedents: tried.precedents }, frame);
@@ -658,6 +662,7 @@ export class GroupReader {
       ledger.keepProof(chain, held, frames.get(won.value.answer) as Frame);
       throw error;
     }
+    const vanished = operation.kind === "Open" ? this.vanished(answer, held, promised) : [];
     const hasRoom = operation.kind !== "Open" || this.hasRoomFor(statement.value.heads);
     for (const { state, storedMember, page } of answer.streams) {
       const { survivors, rewind } = this.requester.losses.follow(chain, state);
@@ -684,7 +689,26 @@ export class GroupReader {
     }
     trim(receipts);
     excerptStatements(receipts, chain);
+    if (vanished.length > 0) await this.requester.showing.show(statementsOf(vanished));
     return { ...won, value: { answer, chain, breaks } };
+  }
+
+  /**
+   * The heads that an open has newly put out of the user's reach. A removal does that, and so does a rollback to before a
+   * circle was made, or before they entered.
+   */
+  private vanished({ streams, statement }: Snapshot, held: ReadonlyMap<Hash, Held>, promised: readonly Held[]): Held[] {
+    const { receipts, disputed } = this.requester.ledger;
+    const floors = new Map(streams.map(({ state, storedMember }) => [state.head.stream, storedMember.floor]));
+    // Receipts of streams that were left are kept for good, and an earlier open has seen to those.
+    const since = held.get(statement.value.group)?.statement?.value.time ?? 0;
+    return [...held.values(), ...promised.filter((it) => (it.statement?.value.time ?? 0) >= since)].filter(
+      ({ stream, position }) =>
+        !isChannel(stream) &&
+        !disputed.has(stream) &&
+        position >= receipts.floor(stream) &&
+        position < (floors.get(stream) ?? LEFT),
+    );
   }
 
   /** Whether the streams of `heads` can be kept on the authority's word alone. So many push no other stream's heads out. */

@@ -37,6 +37,7 @@ import { noteReceipt, noteRefusal } from "./record/notes.js";
 import { WriteRecord } from "./record/record.js";
 import type { Attempt, Terms, Won } from "./routed.js";
 import type { GroupRouter } from "./router.js";
+import { Showing } from "./showing.js";
 import { namedHint } from "./survey.js";
 import { AuthorityTime } from "./time.js";
 import { never } from "./timing.js";
@@ -77,6 +78,7 @@ export class Requester {
   readonly erased = new Erased();
   readonly fates: Fates = new Fates(this.record, this);
   readonly time = new AuthorityTime();
+  readonly showing: Showing;
   /** Is told of each receipt for an entry of the user's. */
   receipted: (stream: Hash) => void = () => {};
 
@@ -84,7 +86,10 @@ export class Requester {
     readonly user: User,
     private readonly directory: Directory,
     private readonly router: GroupRouter,
-  ) {}
+  ) {
+    this.showing = new Showing(directory);
+    this.ledger.contradicted = (statement) => void this.showing.show([statement]);
+  }
 
   /** The longest chain that has verified. */
   get chain(): Chain | null {
@@ -361,6 +366,7 @@ export class Requester {
       if (breaks === this.breaks) this.ledger.record(chain, answer.statement);
     } catch (forked) {
       won.hangUp();
+      await this.showing.finish();
       throw forked;
     }
     this.time.set(answer.statement.value.time);

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use guildhall_machine::{Halt, LeaseStep, Leases, Phase, TenureState, View, WITNESSED_MAX};
+use guildhall_machine::{
+    Halt, LeaseStep, Leases, Phase, RULES_SET, TenureState, View, WITNESSED_MAX,
+};
 use guildhall_protocol::{Hint, Problem, PublicKey};
 use guildhall_replica::lease_round::{Role, Round, Subject};
 use guildhall_replica::peer::PeerFrame;
@@ -97,6 +99,16 @@ impl Asked<'_> {
     }
 }
 
+/// Anyone can make up a lease in a group's name, and that must hold no other server's restore.
+fn name_authority(step: LeaseStep, authority: PublicKey) -> LeaseStep {
+    match step {
+        LeaseStep::Witness { id, nonce, question: question @ Question::Renew { .. } } => {
+            LeaseStep::WitnessFor { authority, id, nonce, question }
+        }
+        other => other,
+    }
+}
+
 impl Authority {
     pub(crate) async fn answer_round(
         self: &Arc<Self>,
@@ -141,6 +153,9 @@ impl Authority {
             if is_witness && (booking.is_none() || !self.may_witness_more(&view, caller)) {
                 steps.retain(|it| !matches!(it, LeaseStep::Witness { id, .. } if !view.leases.witnesses.contains_key(id)));
             }
+            if shard.log.switched_on() >= RULES_SET {
+                steps = steps.into_iter().map(|it| name_authority(it, caller)).collect();
+            }
             let is_word = |it: &LeaseStep| {
                 matches!(
                     it,
@@ -184,6 +199,7 @@ impl Authority {
     /// See [`guildhall_replica::peer::PeerRequest::OtherLease`].
     pub(crate) async fn other_lease(
         &self,
+        caller: PublicKey,
         group: guildhall_protocol::GroupId,
         records: u32,
     ) -> guildhall_replica::Answer<PeerFrame> {
@@ -193,7 +209,7 @@ impl Authority {
             .leases
             .witnesses
             .range(named(guildhall_machine::lease_names(group, records as usize)));
-        let is_there = rows.any(|(_, row)| row.threatens());
+        let is_there = rows.any(|(id, row)| row.threatens() && view.may_be_lease_of(*id, caller));
         Ok(if is_there { PeerFrame::Yes } else { PeerFrame::No })
     }
 

@@ -194,7 +194,8 @@ impl Authority {
                 let wanted = self.wanted_witness(group, terms.next.as_ref(), is_silent);
                 let is_appointed = tenure.chain.appointment() == Some(row.appointment);
                 let heard = table.heard(&self.replica.host, (row.id, Some(&row.standby)));
-                row.holder.poll((wanted.as_ref(), is_appointed, seat_of(&tenure.chain)), heard)
+                let others = (&row.standby, wanted.as_ref());
+                row.holder.poll(others, (is_appointed, seat_of(&tenure.chain)), heard)
             }
             // The lease must be here by the switch. Until the promise a home could time the copy by these calls.
             Phase::Incoming(copy) => {

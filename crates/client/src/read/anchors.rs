@@ -9,13 +9,11 @@ use guildhall_protocol::{
     StreamId, StreamSnapshot,
 };
 
+use super::showing::{SHOWN_MAX, Statements, statements_of};
 use crate::question::Setback;
 use crate::state::heads::{Heads, SignedHead, fork};
 use crate::state::receipts::LEFT;
 use crate::{Error, Fault, Group};
-
-/// Statements shown at once to an authority that has lost them.
-const WITNESSES_MAX: usize = 8;
 
 /// What a snapshot must not fall behind: the heads verified before it was asked for.
 #[derive(Default)]
@@ -168,6 +166,11 @@ impl Anchors {
         let knowledge = &mut *group.knowledge();
         knowledge.finder.set_time(snapshot.time());
         let is_open = matches!(ask.operation, Operation::Open(_));
+        if is_open {
+            let heads = &mut knowledge.reader.heads;
+            let vanished = self.vanished(heads, &snapshot, verifier.chain.group().stream());
+            heads.unshown.extend(vanished);
+        }
         let has_room = !is_open || knowledge.reader.heads.has_room_for(&kept.value.heads);
         for stream in snapshot.streams() {
             let (id, floor) = (stream.id(), stream.stored_member().floor);
@@ -221,24 +224,38 @@ impl Anchors {
                 return Error::Forked(Box::new(evidence)).into();
             }
         }
-        let lost = self.beyond(&statement.value).chain(self.all().filter(|_| lie == Lie::Fork));
-        disowned(lie.clone(), lost)
+        let mut lost = statements_of(self.beyond(&statement.value));
+        lost.extend(statements_of(self.all().filter(|_| lie == Lie::Fork)));
+        disowned(lie, lost)
+    }
+
+    /// Those that an open has newly put out of the user's reach. A removal does that, and so does a
+    /// rollback to before a circle was made, or before they entered.
+    fn vanished(&self, heads: &Heads, snapshot: &VerifiedSnapshot, group: StreamId) -> Statements {
+        let is_hidden = |SignedHead { head, .. }: &&SignedHead| match snapshot.stream(head.stream) {
+            _ if head.stream.is_channel() || heads.disputed.contains_key(&head.stream) => false,
+            _ if head.position < heads.receipts.floor(head.stream) => false,
+            Some(stream) => head.position < stream.stored_member().floor,
+            None => true,
+        };
+        // Receipts of streams that were left are kept for good, and an earlier open has seen to those.
+        let last_open = self.proven.iter().find(|it| it.head.stream == group);
+        let since = last_open.map_or(0, |it| it.statement.value.time);
+        let receipts = self.receipts.iter().filter(|it| it.statement.value.time >= since);
+        statements_of(self.proven.iter().chain(receipts).filter(is_hidden))
     }
 }
 
-/// With those statements of the `lost` heads that can still be shown to the authority.
-fn disowned<'a>(lie: Lie, lost: impl Iterator<Item = &'a SignedHead>) -> Setback {
-    let mut statements: Vec<_> =
-        lost.filter(|old| old.is_provable()).map(|old| old.statement.clone()).collect();
-    statements.dedup_by(|one, other| Arc::ptr_eq(one, other));
-    statements.truncate(WITNESSES_MAX);
-    Setback::Disowned(lie, statements)
+fn disowned(lie: Lie, mut lost: Statements) -> Setback {
+    lost.dedup_by(|one, other| Arc::ptr_eq(one, other));
+    lost.truncate(SHOWN_MAX);
+    Setback::Disowned(lie, lost)
 }
 
 /// Fails if the page of `stream` has another commit in the place of one of `heads`.
 fn hold_to_heads(heads: &Heads, stream: &VerifiedStream) -> Result<(), Setback> {
     match heads.contradicted(stream.id(), stream.page()) {
-        Some(lost) => Err(disowned(Lie::Fork, [lost].into_iter())),
+        Some(lost) => Err(disowned(Lie::Fork, statements_of([lost].into_iter()))),
         None => Ok(()),
     }
 }
@@ -280,5 +297,5 @@ fn an_abridged_statement_is_not_shown_as_a_witness() {
     let whole = Arc::new(Signed { value, signature: decode(&[0; 64]).unwrap() });
     let lost = [crate::signed_head::abridged(&whole), whole.clone()];
     let lost = lost.map(|statement| SignedHead { head, statement });
-    assert!(matches!(disowned(Lie::Fork, lost.iter()), Setback::Disowned(_, it) if it == [whole]));
+    assert_eq!(statements_of(lost.iter()), [whole]);
 }

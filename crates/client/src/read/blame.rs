@@ -44,6 +44,9 @@ impl Group {
                 _ => (None, false),
             };
             let Some(chain) = self.chain().filter(|_| is_about_heads) else { return error };
+            if let Some(Evidence::Fork { statements: [old, _], .. }) = evidence {
+                self.show(vec![old.clone().into()]).await;
+            }
             let silent = Incident { server: chain.current().server, fault: Fault::Silent };
             let limit = self.client().options().time_limit;
             if matches!(error, Error::Lied { lie: Lie::Fork, .. }) {

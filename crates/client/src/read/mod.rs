@@ -14,3 +14,4 @@ pub mod read_ahead;
 mod receipt_checks;
 mod repeats;
 mod screens;
+mod showing;

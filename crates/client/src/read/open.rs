@@ -149,6 +149,10 @@ impl Opener {
                 }
                 answered => answered?,
             };
+            let vanished = std::mem::take(&mut group.reader().heads.unshown);
+            if !vanished.is_empty() {
+                Box::pin(group.show(vanished)).await;
+            }
             match self.confirm(group, &snapshot).await {
                 Ok(()) => return Ok((snapshot, connection)),
                 Err((_, Error::Refused(Refusal::NoAccess)))

@@ -27,6 +27,8 @@ pub(crate) struct Heads {
     pub proof: Option<Evidence>,
     /// The circles that are [set aside](crate::read::disputes), each with the first position in dispute.
     pub disputed: BTreeMap<StreamId, u64>,
+    /// Of streams that have vanished from the user's sight, until the authority has been shown them.
+    pub unshown: Vec<Arc<Signed<Statement>>>,
     /// Of the commits under them.
     pub hindsight: Hindsight,
     /// For each stream whose floor has been [checked](crate::Group::check_floor), the user's admission.

@@ -66,8 +66,11 @@ pub fn catch_up(
             copier.sink.state.checkpoints.refill.fetched.lock().1.clear();
         }
         let mut streams = streams.map_err(io::Error::other)?;
-        streams.iter_mut().zip(owed).for_each(|(stream, owed)| stream.owed = owed);
-        streams.iter_mut().zip(awaited_names).for_each(|(stream, it)| stream.set_awaited_names(it));
+        for (stream, (owed, names)) in streams.iter_mut().zip(owed.into_iter().zip(awaited_names)) {
+            stream.follow_owed(&owed, &names);
+            stream.owed = owed;
+            stream.set_awaited_names(names);
+        }
         streams.iter_mut().zip(meters).for_each(|(stream, meters)| stream.set_meters(meters));
         let view = copier.threads.bulk(move || outline.filled(accounts, streams)).await;
         Ok((view, copier.sink.hold.clone()))

@@ -11,6 +11,7 @@ pub struct Holder<W> {
     standing: Standing,
     /// A standby of another release stores no witness, and rescues a server that it cannot reach without
     /// anybody's word. Until the standby keeps these rules, the authority must reach it or this server.
+    /// That is the standby itself, once it is known to be such a one.
     lookout: Option<W>,
 }
 
@@ -119,7 +120,8 @@ impl<W: Clone + PartialEq> Holder<W> {
     /// until the chain ends the appointment.
     pub fn poll(
         &self,
-        (wanted, is_appointed, seat): (Option<&W>, bool, Seat),
+        (standby, wanted): (&W, Option<&W>),
+        (is_appointed, seat): (bool, Seat),
         heard: impl Fn(Party<&W>) -> Option<Heard<W>>,
     ) -> Vec<Output<W, HolderInput<W>>> {
         let (terms, standing) = (self.terms.clone(), self.standing);
@@ -136,7 +138,7 @@ impl<W: Clone + PartialEq> Holder<W> {
         }
         let input = match standing {
             Standing::Serving if is_appointed => self
-                .change_of_lookout(wanted, &heard)
+                .change_of_lookout(standby, wanted, &heard)
                 .or_else(|| self.change_of_witness(wanted, heard)),
             Standing::Serving => Some(HolderInput::Dismiss),
             Standing::Dismissing => self.is_dismissal_stored(heard).then_some(HolderInput::Lift),
@@ -148,6 +150,7 @@ impl<W: Clone + PartialEq> Holder<W> {
 
     fn change_of_lookout(
         &self,
+        standby: &W,
         wanted: Option<&W>,
         heard: impl Fn(Party<&W>) -> Option<Heard<W>>,
     ) -> Option<HolderInput<W>> {
@@ -155,7 +158,12 @@ impl<W: Clone + PartialEq> Holder<W> {
             Some(Heard { answer: Answer::Renewed(_), .. }) => {
                 return self.lookout.as_ref().map(|_| HolderInput::Watch(None));
             }
-            Some(Heard { answer, is_fresh, .. }) => answer == Answer::Foreign && is_fresh,
+            Some(Heard { answer: Answer::Foreign, is_fresh: true, .. }) => {
+                let is_new = self.terms.witness.is_none() && self.lookout.as_ref() != Some(standby);
+                return is_new.then(|| HolderInput::Watch(Some(standby.clone())));
+            }
+            Some(_) => false,
+            None if self.lookout.as_ref() == Some(standby) => false,
             None => self.terms.serial == 0 || self.lookout.is_some(),
         };
         let new = wanted.filter(|new| may_be_foreign && self.third() != Some(new))?;

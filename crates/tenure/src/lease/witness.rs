@@ -74,11 +74,8 @@ impl Witness {
     pub fn answer<W>(&self, question: &Question<W>) -> Answer {
         match question {
             Question::Fence { .. } if !self.has_heard_standby => Answer::Who(self.nonce),
-            Question::Fence { attempt: Some(attempt), seat, .. }
-                if *seat < self.seat && !self.words.contains(attempt) =>
-            {
-                Answer::Refused
-            }
+            // A word that is out still binds, but its standby must hear that the group has moved.
+            Question::Fence { attempt: Some(_), seat, .. } if *seat < self.seat => Answer::Refused,
             Question::Fence { .. } => Answer::Words {
                 attempts: self.words.clone(),
                 are_binding: self.has_heard_authority && !self.is_dismissed,
@@ -89,6 +86,11 @@ impl Witness {
             _ if self.is_dismissed => Answer::Dismissed,
             _ => Answer::Renewed(None),
         }
+    }
+
+    /// Whether an authority has asked it for a lease.
+    pub fn has_heard_authority(&self) -> bool {
+        self.has_heard_authority
     }
 
     /// Whether its standby has rescued the group, or yet may.

@@ -119,8 +119,10 @@ impl World {
         let (mut questions, mut inputs) = (Vec::new(), Vec::new());
         // It rises with each handoff, of which the standby hears at once.
         let seat = (u8::MAX - self.budget.handoffs).into();
-        let wish = (self.wanted.as_ref(), self.is_appointed, seat);
-        for output in self.holder.iter().flat_map(|it| it.poll(wish, self.heard_by(false))) {
+        // The standby keeps these rules, so it is never the lookout.
+        let (others, wish) = ((&usize::MAX, self.wanted.as_ref()), (self.is_appointed, seat));
+        for output in self.holder.iter().flat_map(|it| it.poll(others, wish, self.heard_by(false)))
+        {
             match output {
                 Output::Ask(party, question) => questions.push(((false, party), question)),
                 Output::Store(input) => inputs.push(Late::AtAuthority(input)),

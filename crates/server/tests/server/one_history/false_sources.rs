@@ -485,7 +485,6 @@ fn no_history_has_a_circle_that_names_a_later_tenure_and_no_date_stands_for_one(
 }
 
 #[test]
-#[should_panic(expected = "K2354: a replica's state differs")]
 fn replicas_agree_after_a_crash_that_follows_a_false_copy() {
     run(async {
         let mut source = Source::new(0).await;

@@ -63,8 +63,12 @@ fn so_does_a_witness_that_only_the_polling_replica_cannot_reach() {
 fn with_both_dead_it_goes_on_when_one_returns_or_the_owner_or_the_operator_says_so() {
     for way in 0..4 {
         run(async {
-            let (scene, sites) = guarded().await;
+            let (scene, mut sites) = guarded().await;
+            let fourth = scene.home("fourth").await;
             if way == 0 {
+                sites[0].config.witness = Some(fourth.hint());
+                sites[0].server(0).reload(sites[0].config.clone());
+                sleep(seconds(15)).await;
                 sites[0].stop_all().await;
             }
             sites.iter().for_each(Site::crash_all);
@@ -72,7 +76,7 @@ fn with_both_dead_it_goes_on_when_one_returns_or_the_owner_or_the_operator_says_
             assert!(scene.owner.snapshot().await.is_err());
             match way {
                 0 => sites[0].start_all().await,
-                // After a crash its disks may be a snapshot's, so it must hear the other first.
+                // With no witness of its own its disks may be a snapshot's, so it must hear the other first.
                 3 => {
                     sites[0].start_all().await;
                     assert!(scene.owner.snapshot().await.is_err());

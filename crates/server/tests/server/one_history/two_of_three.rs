@@ -2,7 +2,9 @@
 
 use futures::future::join_all;
 use guildhall_client::Error;
+use guildhall_host::Route;
 use guildhall_protocol::{Frame, Policy, Request};
+use guildhall_server::peers::{Heard, PeerFrame, PeerRequest};
 use guildhall_server::{Config, Reopening};
 
 use super::leases::confirms;
@@ -452,9 +454,9 @@ fn in_each_order_of_upgrades_a_group_goes_on_and_its_server_stops_once_it_is_cut
                 name_witness(&scene.first, &sites[1]);
                 let (wire, case) =
                     (scene.wire(None), (is_standby_foreign, is_witness_foreign, dead));
-                for (cut, signs) in [(dead, true), (1 - dead, false)] {
-                    sleep(seconds(15)).await;
-                    assert!(confirms(&scene, &wire, 0).await, "{case:?}");
+                sleep(seconds(15)).await;
+                assert!(confirms(&scene, &wire, 0).await, "{case:?}");
+                for (cut, signs) in [(dead, !is_standby_foreign || dead == 1), (1 - dead, false)] {
                     part(&scene, &scene.first, &sites[cut]);
                     for wait_s in [11, 60] {
                         sleep(seconds(wait_s)).await;
@@ -694,15 +696,22 @@ fn a_witness_or_a_standby_that_goes_back_with_no_witness_of_its_own_renews_nothi
 }
 
 #[test]
-fn a_witness_that_restarts_in_good_order_renews_beside_a_dead_standby() {
-    run(async {
-        let it = Three::new().await;
-        it.standby.crash_all();
-        it.witness.stop_all().await;
-        it.witness.start_all().await;
-        sleep(seconds(30)).await;
-        it.scene.say("served").await;
-    });
+fn a_witness_that_restarts_renews_beside_a_dead_standby_only_if_it_names_a_witness() {
+    for has_own in [true, false] {
+        run(async {
+            let mut it = Three::new().await;
+            it.witness.config.witness = has_own.then(|| it.home.hint());
+            it.witness.server(0).reload(it.witness.config.clone());
+            sleep(seconds(15)).await;
+            it.standby.crash_all();
+            it.witness.stop_all().await;
+            it.witness.start_all().await;
+            sleep(seconds(30)).await;
+            assert_eq!(confirms(&it.scene, &it.scene.wire(None), 0).await, has_own);
+            it.scene.first.server(0).confirm_silence().await.unwrap();
+            it.scene.say("served").await;
+        });
+    }
 }
 
 /// As one of 0.6.0 does, the standby goes on with nobody's word. The old server still reaches its witness.
@@ -783,7 +792,6 @@ async fn forks_when_the_witness_goes_back(forgets_word: bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "K1593: a word was forgotten")]
 fn a_witness_with_nobody_to_ask_that_goes_back_to_a_clean_stop_renews_nothing() {
     assert!(!run(forks_when_the_witness_goes_back(true)), "K1593: a word was forgotten");
 }
@@ -913,4 +921,65 @@ fn nor_is_it_on_the_word_of_a_home_that_has_not_heard_of_the_standby() {
             assert_eq!(site.server(0).reopen(false).await.unwrap(), held);
         });
     }
+}
+
+/// K2143
+#[test]
+fn a_word_that_comes_before_the_successors_first_question_takes_no_group_from_it() {
+    run(async {
+        let it = Three::new().await;
+        let (scene, target) = (&it.scene, it.scene.site("target").await);
+        scene.owner.sign_rescue_ahead().await.unwrap();
+        sleep(seconds(2)).await;
+        let cut_off_standby = || {
+            let others = [&scene.first, &target, &it.home];
+            others.into_iter().for_each(|site| part(scene, site, &it.standby));
+            it.standby.each(|node| scene.world.cut("owner:0", node.address()));
+        };
+        cut_off_standby();
+        part(scene, &target, &it.witness);
+        _ = timeout(seconds(10), scene.owner.hand_off(&target.hint())).await;
+        assert_eq!(target.status(0).groups, 1);
+        scene.first.crash_all();
+        let mend = async {
+            sleep(seconds(2)).await;
+            scene.world.heal();
+            cut_off_standby();
+        };
+        let standby = it.standby.server(0);
+        let (outcomes, ()) = tokio::join!(standby.rescue(scene.first.key(), false), mend);
+        assert_eq!(outcomes.unwrap(), [(scene.owner.id(), Reopening::HandedOn)]);
+        scene.say("the target goes on").await;
+    });
+}
+
+/// K2147
+#[test]
+fn a_lease_that_another_server_has_made_up_holds_no_restore() {
+    use guildhall_server::peers::{Role, Round, lease_names};
+    use guildhall_tenure::lease::{Answer, LeaseId, Question, Standing};
+    run(async {
+        let (scene, witness) = Scene::witnessed().await;
+        let _home = add_witness(&scene, "home").await;
+        let keeper = Keeper::new(&scene.world, "keeper", &scene.first);
+        keeper.back_up().await.unwrap();
+        let id = LeaseId { name: *lease_names(scene.owner.id(), 9).start(), secret: [7; 16] };
+        let (wire, mut echo) = (scene.wire(Some(key_of("stranger").public())), None);
+        for _ in 0..2 {
+            let questions =
+                vec![(id, Question::Renew { standing: Standing::Serving, echo, seat: 0 })];
+            let (subjects, ended) = Default::default();
+            let round = Round { role: Role::Witness, since: None, questions, subjects, ended };
+            let answer =
+                wire.raw((&witness, 0), Route::Server, PeerRequest::Leases(round).to_bytes()).await;
+            let Some(Heard::Peer(PeerFrame::Leases(reply))) = Heard::from_prefixed(&answer) else {
+                panic!()
+            };
+            echo = if let (Answer::Who(nonce), _) = reply.answers[0] { Some(nonce) } else { None };
+        }
+        assert_eq!(echo, None, "the witness has no such row");
+        keeper.restore(&scene.first, &[0]).await;
+        let outcomes = scene.first.server(0).reopen(false).await.unwrap();
+        assert!(matches!(outcomes[..], [(_, Reopening::Reopened { .. })]), "{outcomes:?}");
+    });
 }

@@ -390,3 +390,38 @@ fn going_back_to_a_copy_keeps_the_name_that_lies_just_before_a_jump() {
         scene.audit().await;
     });
 }
+
+#[test]
+fn a_replica_that_was_down_and_a_backup_erase_what_a_stopped_copy_has_lost_meanwhile() {
+    run(async {
+        let it = Guarded::new().await;
+        let (scene, owner, site) = (&it.scene, &it.scene.owner, &it.scene.first);
+        let topic =
+            owner.set(scene.stream, Setting::Topic("REGRETTED TOPIC".into())).await.unwrap();
+        let mut regrets = vec![topic.position(), scene.say("REGRETTED IN A BLOCK").await];
+        scene.chatter(100).await;
+        regrets.push(scene.say("REGRETTED LAST").await);
+        sleep(seconds(2)).await;
+        part(scene, site, &it.standby);
+        scene.say("only here").await;
+        owner.rescue(None).await.unwrap();
+        scene.world.heal();
+        sleep(seconds(70)).await;
+        let keeper = Keeper::new(&scene.world, "kept", site);
+        keeper.back_up().await.unwrap();
+        site.crash(2);
+        owner.purge(scene.stream, regrets.iter().map(|it| *it..it + 1).collect()).await.unwrap();
+        sleep(seconds(90)).await;
+        site.start_all().await;
+        sleep(seconds(90)).await;
+        keeper.back_up().await.unwrap();
+        assert_eq!((site.files_with(b"REGRETTED"), keeper.find(b"REGRETTED")), (vec![], vec![]));
+
+        keeper.check().await.unwrap();
+        it.standby.crash_all();
+        keeper.restore(site, &[0]).await;
+        owner.reopen_risking_fork(Some(&site.hint())).await.unwrap();
+        assert_eq!(texts(&history(owner, scene.stream).await).last().unwrap(), "only here");
+        scene.audit().await;
+    });
+}

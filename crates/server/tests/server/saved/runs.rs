@@ -260,3 +260,16 @@ fn a_witness_that_has_moved_is_found_once_it_is_a_former_one() {
         assert!(is_served(&scene).await);
     });
 }
+
+#[test]
+fn the_named_witness_confirms_the_time_after_an_outage_although_it_is_nobodys_home() {
+    run(async {
+        let (scene, _witness) = with_witness().await;
+        sleep(seconds(15)).await;
+        scene.first.stop_all().await;
+        sleep(2 * HOUR).await;
+        scene.first.start_all().await;
+        sleep(seconds(10)).await;
+        assert!(scene.first.statuses().iter().all(|it| it.logs[0].unconfirmed_time.is_none()));
+    });
+}

@@ -113,7 +113,7 @@ fn a_home_with_no_group_takes_its_keys_back() {
                 true => drop(keeper.restore(&home, &[0]).await),
                 false => home.restore(&disks).await,
             }
-            sleep(seconds(11)).await;
+            sleep(seconds(1)).await;
             let thief = device(&scene, "thief", Some(&home));
             assert!(
                 thief.join(&scene.link, &View::default()).await.is_err(),

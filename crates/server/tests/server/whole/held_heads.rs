@@ -25,6 +25,18 @@ async fn rewrite(scene: &Scene, before: &[Image], stream: StreamId, count: usize
     }
 }
 
+/// An honest authority would stop its group at a head that it has signed and lacks.
+fn is_showing(request: Option<Request>) -> bool {
+    matches!(request, Some(Request::Witness { .. }))
+}
+
+fn ignore_showings(scene: &Scene) {
+    scene.first.alter(|called, response| match is_showing(called.request()) {
+        true => stream::empty().boxed(),
+        false => response,
+    });
+}
+
 /// The tenures that `error` proves to have signed two histories.
 pub fn forkers(error: Option<Error>) -> [u32; 2] {
     match error {
@@ -66,6 +78,7 @@ fn circles_that_another_device_enters_stop_nobody_and_push_no_receipt_out() {
             assert_eq!(member.group.snapshot().await.unwrap().streams().len(), 1001);
             sizes.push(encode(&member.group.state()).len());
             scene.first.restore(&removed).await;
+            ignore_showings(&scene);
         }
         member.group.snapshot().await.unwrap();
         // Each circle that was left keeps a head and its own excerpt, and no whole statement.
@@ -139,6 +152,7 @@ fn show(scene: &Scene, circles: Vec<StreamSnapshot>) {
     });
     scene.first.alter(move |called, response| {
         let read = match called.operation() {
+            _ if is_showing(called.request()) => return stream::empty().boxed(),
             Some(Operation::Read(want)) => Some(want.stream),
             _ => None,
         };
@@ -173,7 +187,7 @@ fn false_circles_do_not_push_a_true_head_out() {
                 show(&scene, (0..1500).map(invent).collect());
                 errors.push(member.group.snapshot().await.err());
             }
-            scene.first.alter(|_, response| response);
+            ignore_showings(&scene);
             member.group.snapshot().await.unwrap();
 
             rewrite(&scene, &before, circle, 1).await;
@@ -266,6 +280,7 @@ fn large_snapshots_do_not_push_the_evidence_for_a_hidden_head_out() {
         }
 
         rewrite(&scene, &before, circle, 2).await;
+        ignore_showings(&scene);
         let error = member.group.snapshot().await.err();
         let Some(Error::Forked(evidence)) = error else { panic!("no evidence: {error:?}") };
         assert_eq!(evidence.check().unwrap().stream, circle);

@@ -276,3 +276,30 @@ fn writes_land_once_and_in_order_while_the_time_catches_up_with_an_outage() {
         assert_eq!(said(&scene).await, texts);
     });
 }
+
+#[test]
+fn an_outage_that_a_group_has_brought_along_is_shown_and_can_be_confirmed_by_its_new_server() {
+    for is_rescued in [false, true] {
+        run(async {
+            let it = crate::saved::standbys::Guarded::new().await;
+            let (scene, target) = (&it.scene, &it.standby);
+            let retention = guildhall_protocol::Setting::RetentionS(Some(600));
+            scene.owner.set(scene.stream, retention).await.unwrap();
+            scene.say("THREE HOURS OLD").await;
+            scene.first.stop_all().await;
+            sleep(3 * HOUR).await;
+            scene.first.start_all().await;
+            sleep(seconds(30)).await;
+            match is_rescued {
+                true => drop(it.rescue().await),
+                false => drop(scene.owner.hand_off(&target.hint()).await.unwrap()),
+            }
+            sleep(seconds(100)).await;
+            let late_s = || target.status(0).logs[0].unconfirmed_outage_s;
+            assert!(late_s() >= 3 * 3600 - 60 && !target.files_with(b"THREE HOURS OLD").is_empty());
+            target.server(0).confirm_time(target.status(0).logs[0].time).await.unwrap();
+            sleep(seconds(150)).await;
+            assert_eq!((late_s(), target.files_with(b"THREE HOURS OLD")), (0, vec![]));
+        });
+    }
+}
