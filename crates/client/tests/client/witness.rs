@@ -277,9 +277,9 @@ fn a_state_that_was_stored_without_losses_loads_from_the_middle_of_a_positional_
         let (_user, session) = world.member(false).await;
         let chain = guildhall_protocol::Chain::clone(&session.group().chain().unwrap());
         let new = encode(&GroupState::from_chain(chain, &[]));
-        // It lacked eight empty lists and a number at its end, and the bits after its id that announce them.
-        let mut old = [&new[..new.len() - 16], &[7]].concat();
-        old[35] ^= 0xe0;
+        // It lacked nine empty lists and a number at its end, and the bits after its id that announce them.
+        let mut old = [&new[..new.len() - 17], &[7]].concat();
+        old[35] ^= 0xf0;
         let (state, next): (GroupState, u8) = decode(&old).unwrap();
         assert_eq!((encode(&state), next), (new, 7));
     });
