@@ -6,7 +6,9 @@
 
 **Cause.** Late answers cut a home's credit to 8 places, and a join left its trunk's replica only once 16 more were under way there. So the homes of the busiest replica never tried the others.
 
-**Fix.** While the authority says that it is overloaded, that margin is 2.
+**Fix.** While the authority says that it is overloaded and a home has at most 32 requests under way, that margin is 2. With no such bound, a busy home's joins at a slow authority fell from 843 to 731 a second.
+
+The homes then used all three replicas, but the largest still waited 6.4 s and small ones 0.8. Each home's weight had 1/256 of all members added, which spared the small ones a slight overload wholly. That is now only the least weight.
 
 **Test.** `a_home_with_little_credit_at_an_overloaded_authority_uses_every_replica`, in `trunk/src/home_end/tests.rs`.
 

@@ -32,7 +32,7 @@ const JOINS_BY_HOME: (u8, u32) = (1, 4);
 const DIRECT: (u8, u32) = (2, 3);
 const STRANGERS: (u8, u32) = (3, 1);
 
-/// A home weighs as if it also had one in this many of all members, so a small one waits for at
+/// A home weighs as if it had at least one in this many of all members, so a small one waits for at
 /// most about so many requests of the others.
 const WEIGHT_FLOOR_DIVISOR: u64 = 256;
 
@@ -184,7 +184,7 @@ impl LocalTenure {
 fn flow_of_home(cut: &Cut, home: PublicKey, is_invited: bool) -> Flow<Source> {
     let members = cut.group.homes.members_at(&home);
     let all = cut.group.group_wide().map_or(0, |stream| stream.state().roster.len());
-    let weight = u32::try_from(members + all / WEIGHT_FLOOR_DIVISOR).unwrap_or(u32::MAX);
+    let weight = u32::try_from(members.max(all / WEIGHT_FLOOR_DIVISOR)).unwrap_or(u32::MAX);
     match (members, is_invited) {
         (0, false) => unweighted(STRANGERS, Source::Others),
         (0, true) => Flow { class: JOINS_BY_HOME, key: Source::Joiners, weight },

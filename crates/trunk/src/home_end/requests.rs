@@ -15,7 +15,7 @@ const WRITE_MARGIN: usize = 4;
 /// needs a further connection there.
 const JOIN_MARGIN: usize = 16;
 
-/// While the authority is overloaded, a home may have credit for no more than a few.
+/// For a home to which an overloaded authority has left too little credit ever to reach that.
 const OVERLOADED_MARGIN: usize = 2;
 
 /// About how long requests pile up when a group changes servers.
@@ -223,9 +223,10 @@ impl HomeEnd {
     }
 
     fn margin(&self, class: Class) -> usize {
+        let is_short = self.overloaded_at.is_some() && self.requests.len() <= 2 * JOIN_MARGIN;
         match class {
             Class::Control => usize::MAX,
-            Class::Join(_) | Class::Resume(_) if self.overloaded_at.is_some() => OVERLOADED_MARGIN,
+            Class::Join(_) | Class::Resume(_) if is_short => OVERLOADED_MARGIN,
             Class::Join(_) | Class::Resume(_) | Class::History(_) => JOIN_MARGIN,
             Class::Write(_) | Class::Check(_) => WRITE_MARGIN,
         }
