@@ -137,6 +137,11 @@ impl<K: Ord + Clone> Turn<K> {
         *stay = (*stay * 31 + took.min(STAY_MAX)) / 32;
     }
 
+    /// How many places are taken, its own included.
+    pub fn taken(&self) -> usize {
+        self.turns.0.lock().taken
+    }
+
     /// Whether the places have become so few that the other jobs fill them.
     pub fn is_surplus(&self) -> bool {
         let state = self.turns.0.lock();

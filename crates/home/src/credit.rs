@@ -5,6 +5,9 @@
 //! away, and any other adds some. So a home keeps its turns at the authority in use, however far or
 //! slow that is, and a crowd waits at its homes.
 //!
+//! An answer that is late with no such word has waited on the way, where nobody takes turns. It leaves the
+//! places that would have kept that wait short.
+//!
 //! A refusal must not free its place, or the quicker the authority refused, the more it would be asked.
 
 use std::collections::BTreeMap;
@@ -49,6 +52,15 @@ pub(crate) enum Fared {
     Waited,
     /// Its queue was full.
     Refused,
+    /// There was no word, though it was late. So many places were taken when it was sent.
+    Delayed(usize),
+}
+
+impl Fared {
+    /// Of a request that came with no word, and `took` so long from when so many places were `taken`.
+    pub fn without_word(took: Duration, taken: usize) -> Self {
+        if took < PROMPT { Self::Prompt } else { Self::Delayed(taken) }
+    }
 }
 
 /// See the module.
@@ -107,22 +119,32 @@ impl Credit {
         took: Duration,
         fared: Fared,
     ) {
-        if matches!(class, Class::History(_) | Class::Control) {
-            return;
-        }
+        let most = match class {
+            Class::Control => return,
+            Class::History(_) if matches!(fared, Fared::Waited | Fared::Refused) => return,
+            Class::History(_) => HISTORY.places,
+            _ => *PLACES.end(),
+        };
         // The places double in each round trip, or grow by an eighth near the authority's limit.
         let (gain, least) = match self.overload(group) {
             Some(_) => (COST / 8, PLACES_MIN_IF_REFUSED),
             None => (COST, *PLACES.start()),
         };
         let rest = if fared == Fared::Refused { REST } else { Duration::ZERO };
-        place.own.note_stay(took + rest);
+        // Pages wait, however long.
+        if !matches!(class, Class::History(_)) {
+            place.own.note_stay(took + rest);
+        }
         // Places that are not in use hold nothing back, so a cut begins below them.
         place.own.resize(|places, taken| match fared {
             Fared::Refused => places.min(taken).saturating_sub(COST).max(PLACES_MIN_IF_REFUSED),
             Fared::Waited => (places.min(taken) - COST / 4).max(places.min(*PLACES.start())),
+            Fared::Delayed(then) => {
+                let fitting = then as f64 * (PROMPT / 2).div_duration_f64(took);
+                places.min(*PLACES.start().max(&(fitting as usize)))
+            }
             Fared::Prompt if took < PROMPT && taken > places / 2 => {
-                (places + gain).clamp(least, *PLACES.end())
+                (places + gain).clamp(least, most)
             }
             Fared::Prompt => places.max(least),
         });
@@ -155,4 +177,29 @@ fn a_home_whose_requests_are_refused_at_once_sends_a_few_a_second_and_later_has_
             [sent_of_500(Fared::Refused).await, sent_of_500(Fared::Prompt).await];
         assert!(refused < 20 && served > 450, "{refused}, and then {served}");
     });
+}
+
+/// K2322. The link carries 100 answers a second, in order, and three times as many are asked for.
+#[test]
+fn a_home_behind_a_thin_link_keeps_its_queue_short_and_the_link_full() {
+    for class in [Class::Join(PublicKey::ZERO), Class::Resume(PublicKey::ZERO)] {
+        guildhall_testhost::run(async {
+            let (credit, group, began) = (Credit::default(), GroupId::ZERO, Instant::now());
+            let free_at = std::cell::Cell::new(began);
+            let call = async |number| {
+                sleep(Duration::from_secs(1) * number / 300).await;
+                let place = credit.take(class, Some(group)).await?;
+                let (sent, taken) = (Instant::now(), place.own.taken());
+                free_at.set(free_at.get().max(sent) + Duration::from_millis(10));
+                tokio::time::sleep_until(free_at.get() + Duration::from_millis(300)).await;
+                let took = sent.elapsed();
+                credit.settle((place, class, group), took, Fared::without_word(took, taken));
+                (20..40).contains(&(sent - began).as_secs()).then_some(took)
+            };
+            let took = futures::future::join_all((0..12_000).map(call)).await;
+            let took = Vec::from_iter(took.into_iter().flatten());
+            let longest = took.iter().max().unwrap();
+            assert!(took.len() > 1700 && *longest < 2 * PROMPT, "{}, {longest:?}", took.len());
+        });
+    }
 }

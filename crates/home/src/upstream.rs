@@ -302,6 +302,7 @@ impl Upstream {
                 Order::Fail(refusal) => return refusal.ok_or(Problem::Unavailable).map(Some),
             };
             *sends += 1;
+            let taken = place.own.taken();
             let count = |reply| self.admission.hold_answer(user, reply);
             let (peer, is_direct, sent) = (way.address.clone(), way.is_direct(), Instant::now());
             let call = way.call(&*self.net, class, up.after(began.elapsed()), count);
@@ -318,31 +319,33 @@ impl Upstream {
                 Ok((is_direct, rest.next_prefixed().await?.ok_or_else(empty_reply)?))
             };
             order = tokio::select! {
-                biased;
-                answer = call => match answer {
-                    Ok((has_waited, frame)) if Frame::problem(&frame) != Some(Problem::Unavailable) => {
-                        if let (Class::Join(_), &Up::Pass { tenure, .. }) = (class, up) {
-                            let (ms, bytes) = (began.elapsed().as_millis(), frame.len());
-                            debug!(target: JOINS_LOG, %user, tenure, %peer, send, ms, bytes, "passed");
-                        }
-                        if let Some(group) = up.group() {
-                            let fared = match (has_waited, Frame::problem(&frame)) {
-                                (false, _) => Fared::Prompt,
-                                (true, Some(Problem::Busy { .. })) => Fared::Refused,
-                                (true, _) => Fared::Waited,
-                            };
-                            self.credit.settle((place, class, group), sent.elapsed(), fared);
-                        }
-                        ending.1 = Event::Answered(id);
-                        return Ok(Some(frame));
-                    }
-                    failure => {
-                        self.report(Event::RequestFailed { id, send, is_refused: failure.is_ok() });
-                        orders.next().await
-                    }
-                },
-                order = orders.next() => order,
-            };
+                           biased;
+                           answer = call => match answer {
+                               Ok((has_waited, frame)) if Frame::problem(&frame) != Some(Problem::Unavailable) => {
+                                   if let (Class::Join(_), &Up::Pass { tenure, .. }) = (class, up) {
+                                       let (ms, bytes) = (began.elapsed().as_millis(), frame.len());
+                                       debug!(target: JOINS_LOG, %user, tenure, %peer, send, ms, bytes, "passed");
+                                   }
+                                   if let Some(group) = up.group() {
+                                       let fared = match (has_waited, Frame::problem(&frame)) {
+                                           // A sibling's own credit may have held it.
+            (false, _) if !is_direct => Fared::Prompt,
+            (false, _) => Fared::without_word(sent.elapsed(), taken),
+                                           (true, Some(Problem::Busy { .. })) => Fared::Refused,
+                                           (true, _) => Fared::Waited,
+                                       };
+                                       self.credit.settle((place, class, group), sent.elapsed(), fared);
+                                   }
+                                   ending.1 = Event::Answered(id);
+                                   return Ok(Some(frame));
+                               }
+                               failure => {
+                                   self.report(Event::RequestFailed { id, send, is_refused: failure.is_ok() });
+                                   orders.next().await
+                               }
+                           },
+                           order = orders.next() => order,
+                       };
         }
     }
 }
