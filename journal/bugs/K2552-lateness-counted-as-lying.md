@@ -16,7 +16,7 @@
 
 So an application is still told within 40 s, and a home that gives nothing is left as soon as before, whatever it says.
 
-A first version still blamed a home that froze just after a check: `extra/freezes.toml` left 54 of 7,320 readers direct.
+A first version still blamed a home that froze just after a check. That is probably why `extra/freezes.toml` left 54 of 7,320 readers direct.
 With these rules nobody left eight homes after a burst of 15 s, but their tails took 70 s to come within 5 s again, on a tenth of a core. So a home's budget for full tails now doubles once it has been used up for 5 s.
 
 **Tests,** in `whole/spot_checks.rs`: `a_home_that_freezes_just_after_a_check_has_withheld_nothing`, `a_home_that_falls_twenty_seconds_behind_and_catches_up_keeps_its_reader`, and `a_home_that_swallows_messages_and_says_that_they_wait_is_left_as_soon`.

@@ -16,7 +16,9 @@ That had nine cores of a machine with a load of 70 to 130, seed 101, no link-tim
 | 4. The floor sags after 0.3 s with no prompt write | 17 s | 736; 632 |
 | 5. It sags only while writes are overdue | 1.5 s | 98,319; 13,887 |
 | 6. It sags while four writes in five are late, in three variants | 5.8 to 15 s | 634\*, 58,450 and 121,092\*; 1,971, 12,923 and 388 |
-| **7. 0.7.0's cuts, but only for a delay that grew as a queue does** | Under 0.3 s in 29 cases of 32, and [up to 6.5 s](../bugs/K2556-a-crowds-late-writes-and-a-stall-pass-for-a-queue.md) | 1,110\* and 534\*; 334 and 573 |
+| **7. 0.7.0's cuts, but only for a delay that grew as a queue does** | Under 0.3 s in 29 cases of 32, and [up to 6.5 s](../bugs/K2556-a-crowds-late-writes-and-a-stall-pass-for-a-queue.md) | 1,110\*, 534\* and 1,922\*; 334, 573 and 797 |
+
+All three runs of the chosen design were void, so **it is not shown to keep joins as quick as 0.7.0 did,** and they may be slower. The last had seed 301. The second had three late resumes, timed from the start of a handoff that took 32 s.
 
 **Wrong guesses.**
 

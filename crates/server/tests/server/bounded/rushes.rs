@@ -100,10 +100,17 @@ fn a_slow_authority_that_has_room_gets_all_of_a_homes_joins_beside_its_writes() 
             rush.answer(&rush.wire.submit(vec![entry])).await
         };
         tokio::join!(rush.offer(850, seconds(5)), join_all((0..6500).map(write)));
-        let (served, longest) =
-            (rush.served_per_s(began + seconds(2)..began + seconds(5)), rush.longest(true));
-        println!("{served} joins a second, the longest in {longest:?}");
-        assert!(served > 750 && longest < Some(seconds(2)), "{served} a second, {longest:?}");
+        // Answers come in a few batches, so a count in a fixed span goes by their phase.
+        let mean_wait = |second: u64| {
+            let answers = rush.answers.borrow();
+            let own = answers.iter().filter(|it| (it.0 - it.1 - began).as_secs() == second);
+            own.clone().map(|it| it.1).sum::<Duration>() / own.count() as u32
+        };
+        let (early, late, longest) = (mean_wait(1), mean_wait(4), rush.longest(true));
+        println!("waits of {early:?} and then {late:?}, the longest {longest:?}");
+        assert_eq!(rush.longest(false), None, "a join was refused");
+        // At 750 a second they would grow by this much.
+        assert!(late < early + ms(400) && longest < Some(seconds(2)));
     });
 }
 
