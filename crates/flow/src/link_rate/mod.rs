@@ -201,8 +201,8 @@ impl LinkRate {
     /// Notes whether the link has no queue, as far as is known. A connection that begins behind one takes
     /// that for a part of its own way.
     pub fn began(&self, now: Instant) -> Began {
-        let was_clear = !self.late.is_forming()
-            && !self.overdue.is_forming()
+        let was_clear = !self.late.is_forming(now)
+            && !self.overdue.is_forming(now)
             && self.limit.is_none_or(|it| now > it.cut_at + 4 * METER);
         Began { at: now, was_clear }
     }
@@ -272,7 +272,7 @@ impl LinkRate {
             (self.late.run.0, self.overdue.run.0) = (0, 0);
         } else if !is_overdue
             && !self.debt(now).is_zero()
-            && !self.late.is_forming()
+            && !self.late.is_forming(now)
             && let Some(limit) = &mut self.limit
         {
             let growth = (GROWTH * (now - limit.cut_at).as_secs_f64()).min(GROWTH_MAX);

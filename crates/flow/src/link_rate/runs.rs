@@ -56,9 +56,9 @@ impl Runs {
         all >= TRIAL.0 && in_time * 10 < all
     }
 
-    /// Whether a telling run may have begun.
-    pub fn is_forming(&self) -> bool {
-        self.run.0 >= self.telling() / 4
+    /// Whether a telling run may have begun. It lapses, since no connection that begins meanwhile can end it.
+    pub fn is_forming(&self, now: Instant) -> bool {
+        self.run.0 >= self.telling() / 4 && now < self.run.1 + RUN.1
     }
 
     fn telling(&self) -> u32 {
