@@ -24,3 +24,12 @@ One run, seed 8101, built without link-time optimisation, 68 core-hours. [The re
 - The target took in about 20 MB/s during the copy, where it had taken 38. Its machines were half idle, and one of its logs changed its leader three times. The cause is not traced.
 - Tails went direct from 20 s on, at about 100 a second, and their number never fell much.
 - The 99 are resumes of 30 to 36 s, after the new authority's leader was killed. The front that died at 105 s had sent 8,000 more tails direct, and a surviving replica reached its limit of 13,751 connections.
+
+## Likely causes, by reading only
+
+The run kept none of the `guildhall_link_*` metrics, which would decide among these.
+
+- **The direct tails are probably a flow, and not a stuck crowd.** About 100 left each second, and a rest of 30 to 60 s makes that 4,500 at any time, as was seen. The count of reopened tails doubled from 60 s on, when the first were due back. They came from open tails, since the two counts rose together before any return was due.
+- **They were probably sent on, or were late, at fronts that had set a limit.** That build had a limit that could stay low on a free link, once no connection from before a run of late writes was left ([K2551](../bugs/K2551-a-stutter-passed-for-a-full-link.md), mended since). Hosts took two thirds of one front's time, which is also [K2556](../bugs/K2556-a-crowds-late-writes-and-a-stall-pass-for-a-queue.md)'s case. Either fits a lag of 15 s.
+- **The copy gives way to live traffic,** so several thousand direct tails at the source may have slowed it. That does not explain its first 15 s, which were as slow with few of them.
+- **The 99 late resumes** are the direct tails of the killed leader, at two replicas that were full. One who is turned away waits 4 to 8 s, doubling, and then for a turn within 20 s. Nothing keeps places for them, and nothing sheds direct tails whose homes are well.
