@@ -57,7 +57,7 @@ pub struct Authority {
     pub(crate) promises: Promises,
     pub(crate) start: Start,
     pub(crate) key_logs: crate::key_lists::KeyLogs,
-    pub(crate) namings: crate::named_witness::Namings,
+    pub(crate) namings: crate::namings::Namings,
     pub(crate) relayed_heads: RelayedHeads,
     /// As a standby: what this replica was last sent for each copy, and by whom.
     pub(crate) last_heads: Mutex<BTreeMap<TenureId, (PublicKey, Signed<Statement>)>>,

@@ -29,6 +29,7 @@ mod losses;
 mod lost_heads;
 mod moment;
 mod named_witness;
+mod namings;
 mod openings;
 mod outcomes;
 mod peers;

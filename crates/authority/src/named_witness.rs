@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -12,54 +12,12 @@ use guildhall_host::Lane;
 use guildhall_machine::Command;
 use guildhall_protocol::limits::ADDRESSES_MAX;
 use guildhall_protocol::{Frame, Hint, PublicKey, Request, Time};
-use guildhall_replica::peer::{Naming, PeerFrame, PeerRequest, ReplicaRequest, ask_replica};
-use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until};
+use guildhall_replica::peer::{PeerFrame, PeerRequest, ReplicaRequest, ask_replica};
+use tokio::time::{sleep, sleep_until};
 
 use crate::Authority;
+use crate::namings::NAMED_FOR;
 use crate::peers::Peer;
-
-/// A server that has sent no run for so long is taken to be gone.
-const NAMED_FOR: Duration = Duration::from_secs(24 * 3600);
-
-/// As many as a witness keeps the runs of.
-const NAMINGS_MAX: usize = 4096;
-
-/// What one replica knows of these things, since its start.
-pub struct Namings {
-    began: Instant,
-    /// When each server last sent a run, or else said that it sends no more.
-    heard: Mutex<BTreeMap<PublicKey, (Instant, bool)>>,
-    /// Its own witness has not answered its last call.
-    is_own_silent: AtomicBool,
-}
-
-impl Default for Namings {
-    fn default() -> Self {
-        Self { began: Instant::now(), heard: Mutex::default(), is_own_silent: false.into() }
-    }
-}
-
-impl Namings {
-    pub fn note(&self, server: PublicKey, names_this: bool) {
-        let heard = &mut *self.heard.lock();
-        if heard.len() >= NAMINGS_MAX {
-            heard.retain(|_, (at, names_this)| *names_this && at.elapsed() < NAMED_FOR);
-        }
-        if heard.len() < NAMINGS_MAX || heard.contains_key(&server) {
-            heard.insert(server, (Instant::now(), names_this));
-        }
-    }
-
-    pub fn all(&self) -> Vec<Naming> {
-        let naming = |(server, (at, names_this)): (&PublicKey, &(Instant, bool))| Naming {
-            server: *server,
-            age: at.elapsed(),
-            names_this: *names_this,
-        };
-        self.heard.lock().iter().map(naming).collect()
-    }
-}
 
 /// The operator's addresses, and then those others that the witness has given.
 fn with_addresses(mut named: Hint, given: Option<&Hint>) -> Hint {
