@@ -63,7 +63,8 @@ impl View {
                 Some(Outcome::Done)
             }
             Command::Witnessed(ticks) => {
-                let rules = self.rules();
+                let rules = [Rule::BeginningsRise, Rule::ProvisionalTicksApart];
+                let rules = rules.map(|rule| self.rules().has(rule)).into();
                 let witnessed = &mut Arc::make_mut(&mut self.ticks).witnessed;
                 ticks.into_iter().for_each(|tick| witnessed.keep_by(tick, rules));
                 Some(Outcome::Done)

@@ -10,8 +10,6 @@ use guildhall_protocol::{Hint, PublicKey, Signed, Tick, Time};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use crate::format::{Rule, Rules};
-
 /// Of this server's runs. Nothing is said of a tick from before the oldest.
 const RUNS_MAX: usize = 256;
 /// Servers whose ticks are kept. Further ones have no witness here.
@@ -170,10 +168,14 @@ impl Witnessed {
     }
 
     pub fn keep(&mut self, signed: Signed<Tick>) {
-        self.keep_by(signed, Rules::PRESENT);
+        self.keep_by(signed, (true, true));
     }
 
-    pub(super) fn keep_by(&mut self, signed: Signed<Tick>, rules: Rules) {
+    pub(super) fn keep_by(
+        &mut self,
+        signed: Signed<Tick>,
+        (goes_by_rank, sets_apart): (bool, bool),
+    ) {
         let Tick { server, run, count, .. } = signed.value;
         let mut kept = self.of(&server).to_vec();
         let is_old = kept.iter().any(|it| it.value.run == run && it.value.count >= count);
@@ -181,14 +183,14 @@ impl Witnessed {
             return;
         }
         kept.retain(|it| it.value.run != run);
-        if rules.has(Rule::BeginningsRise) {
+        if goes_by_rank {
             kept.insert(0, signed);
             kept.sort_by_key(|it| Reverse(it.value.rank()));
         } else {
             kept.push(signed);
             kept.sort_by_key(|it| Reverse(it.value.time));
         }
-        if rules.has(Rule::ProvisionalTicksApart) {
+        if sets_apart {
             let mut has_one = false;
             kept.retain(|it| !it.value.is_provisional() || !std::mem::replace(&mut has_one, true));
         }
