@@ -368,14 +368,16 @@ test(
       if (watch.count("CaughtUp") < watch.count("Snapshot")) await watch.until("CaughtUp");
       return watch.count("Snapshot") - before;
     }
-    for (const seconds of [5, 5]) assert.equal(await reopenedAfter(seconds), 0);
+    for (const seconds of [5, 5, 45, 1440]) assert.equal(await reopenedAfter(seconds), 0);
+    isDown = false;
+    assert.deepEqual([await reopenedAfter(5), lastServer, watch.count("Reconnecting")], [1, home, 0]);
+    // One that fails again so soon is rested for 45 s.
+    isDown = true;
+    assert.equal(await reopenedAfter(5), 1);
     isDown = false;
     assert.equal(await reopenedAfter(5), 0);
-    isDown = true;
-    for (const seconds of [45, 1440]) assert.equal(await reopenedAfter(seconds), 0);
-    isDown = false;
-    assert.deepEqual([await reopenedAfter(5), lastServer], [1, home]);
-    assert.deepEqual([await reopenedAfter(10_000), watch.count("Reconnecting")], [0, 0]);
+    assert.deepEqual([await reopenedAfter(45), lastServer], [1, home]);
+    assert.equal(await reopenedAfter(10_000), 0);
   },
 );
 
