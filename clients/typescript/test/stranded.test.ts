@@ -1,72 +1,14 @@
 // An owner's calls when a handoff's servers lose contact or die, and when the chain has two branches.
 
 import assert from "node:assert/strict";
-import { describe, type TestContext, test } from "node:test";
+import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Client, Keyring, Phrase, parseHint, SecretKey, WebTransport } from "../src/index.js";
-import { PinnedTransport } from "../src/net/pinned.js";
+import { Client, SecretKey, WebTransport } from "../src/index.js";
+import { scene } from "./handoff-scene.js";
 import { textsIn } from "./resident.js";
-import { shut, startServers } from "./servers.js";
+import { shut } from "./servers.js";
 
 const LIMIT = { timeout: 240_000 };
-
-/** A group on `source`, whose member has a circle that is hidden from the owner. */
-async function scene(context: TestContext) {
-  const [servers, transport] = [startServers(), new PinnedTransport()];
-  context.after(() => {
-    transport.close();
-    return servers.stop();
-  });
-  const [source, target, hearth] = await Promise.all([
-    servers.serve("source", 3),
-    servers.serve("target", 3),
-    servers.serve("hearth", 1),
-  ]);
-  const [from, to, home] = [parseHint(source.hint), parseHint(target.hint), parseHint(hearth.hint)];
-  const owner = new Client({ key: Keyring.generate(), transport, home });
-  await owner.register("olga");
-  const group = await owner.found(from, "Guild", "Full");
-  await owner.deposit("olga", [group]);
-  const key = new SecretKey();
-  const { group: member, session } = await new Client({ key, transport }).join(await group.invite());
-  session.close();
-  const hidden = await member.createCircle("hidden");
-  const written = ["before"];
-  await member.sendText(hidden, "before");
-
-  return {
-    ...{ servers, transport, owner, source, target, hearth, from, to, group, member, hidden, written },
-    heir: key.public,
-    /** Returns once the source has released the group, of which no other server hears. The member writes until then. */
-    async released(): Promise<void> {
-      let isReleased = false;
-      servers.setGate(async () => {
-        isReleased = (await source.isIn("released")) || isReleased;
-        if (isReleased) await shut();
-      });
-      const write = async () => {
-        while (!isReleased) {
-          const text = `during ${written.length}`;
-          await member.sendText(hidden, text);
-          written.push(text);
-        }
-      };
-      write().catch(() => {});
-      while (!isReleased) await sleep(5);
-    },
-    /** The owner's group on a new device, which has only her phrase. */
-    async recovered() {
-      const phrase = Phrase.parse(owner.keyring.phrase?.words() ?? "");
-      return (await Client.recover(phrase, { transport, home })).groups[0] ?? assert.fail();
-    },
-    async assertWhole(): Promise<void> {
-      await member.sendText(hidden, "after");
-      const [receipted, texts] = [[...written], await textsIn(member, hidden)];
-      assert.deepEqual(texts.slice(0, receipted.length), receipted);
-      assert.equal(texts.at(-1), "after");
-    },
-  };
-}
 
 describe("each on servers of its own", { concurrency: 3 }, () => {
   test("the owner carries the end of a handoff between servers that have lost contact", LIMIT, async (context) => {
@@ -109,28 +51,6 @@ describe("each on servers of its own", { concurrency: 3 }, () => {
     assert.deepEqual([tenure.number, tenure.copied], [1, null]);
     await assertWhole();
   });
-
-  for (const hasLearnt of [false, true])
-    test(
-      `an owner gives up on a dead source in time${hasLearnt ? ", also once she knows of its release" : ""}`,
-      LIMIT,
-      async (context) => {
-        const [{ owner, group, transport, source, from, to, released }, timeLimitMs] = [await scene(context), 10_000];
-        const hasty = new Client({ key: owner.keyring, transport, timeLimitMs }).restore(group.save());
-        const die = async () => {
-          await released();
-          const stranger = new Client({ key: new SecretKey(), transport }).group(group.id, [from]);
-          const records = hasLearnt ? (await stranger.locate()).records : null;
-          await source.kill();
-          if (records) hasty.learn({ skipped: 0, records, card: null });
-          return performance.now();
-        };
-        const [error, diedAt] = await Promise.all([hasty.moveTo(to).catch((error: unknown) => error), die()]);
-        const tookMs = performance.now() - diedAt;
-        assert.match(`${error}`, /HandoffUnknown|PartlyDone/);
-        assert.ok(tookMs < 1.1 * timeLimitMs, `K541: it took ${tookMs} ms to end with ${error}`);
-      },
-    );
 
   test("a member carries the end of a handoff whose owner has given up", LIMIT, async (context) => {
     const { group, source, to, released, assertWhole } = await scene(context);

@@ -68,6 +68,15 @@ fn create_beside(path: &Path, extension: &str) -> io::Result<File> {
     options.create(true).write(true).truncate(true).open(path.with_added_extension(extension))
 }
 
+/// Closing the file would not end its lock while a child that was forked meanwhile has it too.
+struct Unlocking(File);
+
+impl Drop for Unlocking {
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
+}
+
 impl Store for FileStore {
     fn read(&self) -> io::Result<Option<GroupState>> {
         let damaged =
@@ -80,12 +89,23 @@ impl Store for FileStore {
 
     fn update(&self, change: &mut dyn FnMut(Option<GroupState>) -> GroupState) -> io::Result<()> {
         let path = self.target()?;
-        let lock = create_beside(&path, "lock")?;
-        lock.lock()?;
+        let lock = Unlocking(create_beside(&path, "lock")?);
+        lock.0.lock()?;
         let (state, mut staged) = (change(self.read()?), create_beside(&path, "new")?);
         staged.write_all(&encode(&state))?;
         staged.sync_all()?;
         fs::rename(path.with_added_extension("new"), &path)?;
         path.parent().filter(|_| cfg!(unix)).map_or(Ok(()), |it| File::open(it)?.sync_all())
     }
+}
+
+#[test]
+fn a_lock_ends_although_its_descriptor_has_been_copied() {
+    let directory = tempfile::tempdir().unwrap();
+    let open = || create_beside(&directory.path().join("state"), "lock").unwrap();
+    let lock = Unlocking(open());
+    lock.0.lock().unwrap();
+    let _inherited = lock.0.try_clone().unwrap();
+    drop(lock);
+    open().try_lock().unwrap();
 }

@@ -1,6 +1,6 @@
 //! What an inbox counts in channels.
 
-use guildhall_client::{Group, Inbox, Options, View};
+use guildhall_client::{Group, Inbox, Options, Text, View};
 use guildhall_protocol::{Keyring, Policy, StreamId};
 
 use crate::harness::*;
@@ -34,29 +34,49 @@ fn a_newly_followed_channel_is_counted_at_once_and_from_the_join() {
     });
 }
 
-/// In about half of the seeds the second jump lands below the marker.
+/// A member who has marked a message that a rollback took, and has not seen the three after it. In about
+/// half of the seeds the second jump lands below the marker.
+async fn after_a_rollback(scene: &Scene) -> (Group, StreamId) {
+    let (group, site) = (scene.member().await.group, &scene.first);
+    let channel = scene.channel(Policy::Full).await;
+    group.follow(channel).unwrap();
+    site.settle().await;
+    let disks = site.back_up();
+    site.restore(&disks).await;
+    scene.post(channel, "lost").await;
+    let read = history(&group, channel).await;
+    inbox(&group).mark_read(group.id(), read.last().unwrap());
+    sleep(seconds(2)).await;
+    site.restore(&disks).await;
+    let writer = scene.member().await;
+    for _ in 0..3 {
+        writer.group.send_text(channel, "unseen").await.unwrap();
+    }
+    scene.losing(async {}).await;
+    (group, channel)
+}
+
 #[test]
 fn what_is_written_after_a_rollback_is_unread_wherever_its_jump_lands() {
     for seed in 0..8 {
         run(async move {
             let scene = Scene::seeded(seed, Policy::Full).await;
-            let (group, site) = (scene.member().await.group, &scene.first);
-            let channel = scene.channel(Policy::Full).await;
-            group.follow(channel).unwrap();
-            site.settle().await;
-            let disks = site.back_up();
-            site.restore(&disks).await;
-            scene.post(channel, "lost").await;
-            let read = history(&group, channel).await;
-            inbox(&group).mark_read(group.id(), read.last().unwrap());
-            sleep(seconds(2)).await;
-            site.restore(&disks).await;
-            let writer = scene.member().await;
-            for _ in 0..3 {
-                writer.group.send_text(channel, "unseen").await.unwrap();
-            }
-            scene.losing(async {}).await;
+            let (group, channel) = after_a_rollback(&scene).await;
             assert_eq!(count(&inbox(&group), channel).await, Some(3), "seed {seed}");
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "K2726: it stays unread")]
+fn and_it_can_be_marked_as_read() {
+    for seed in 0..16 {
+        run(async move {
+            let scene = Scene::seeded(seed, Policy::Full).await;
+            let (group, channel) = after_a_rollback(&scene).await;
+            let (inbox, all) = (inbox(&group), history(&group, channel).await);
+            inbox.mark_read(group.id(), all.iter().rfind(|it| Text::of(it).is_some()).unwrap());
+            assert_eq!(count(&inbox, channel).await, Some(0), "K2726: it stays unread");
         });
     }
 }

@@ -101,6 +101,8 @@ fn a_channel_that_is_lost_and_made_again_stays_followed_and_is_read_at_once() {
         let channel = scene.losing(made).await;
         while timeout(seconds(5), session.next()).await.is_ok() {}
         assert_eq!(group.client().restore(group.state()).followed(), [channel]);
+        // Those are of the outage.
+        group.take_incidents();
         repeat_all(&scene.owner).await.unwrap();
         let position = scene.post(channel, "again").await;
         timeout(seconds(2), reach(&mut session, channel, position)).await.expect("it is deaf");
