@@ -213,6 +213,8 @@ Each entry is of its time. [The manual](../README.md#manual) says what holds tod
 - [A full house on separate machines](runs/a-full-house-on-separate-machines.md)
 - [The full house after the collapse](runs/the-full-house-after-the-collapse.md)
 - [Every replica replaced four times](runs/every-replica-replaced-four-times.md)
+- [What grows with a product of two limits](runs/products-of-limits.md)
+- [The tests that changed after 0.7.0](runs/changed-tests-after-0.7.0.md)
 - [A raid, a stolen phone and a takedown, from the manual](runs/a-raid-from-the-manual.md)
 - [The baseline](runs/baseline.md)
 - [How long each call takes](runs/calls-before-0.2.0.md)
