@@ -3,8 +3,20 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { readSaved, writeSaved } from "../src/client/saved.js";
-import { Forked, type Group, parseLink, SecretKey, type TailMode, Unreachable, verifyEvidence } from "../src/index.js";
+import {
+  Forked,
+  type Group,
+  parseLink,
+  SecretKey,
+  type TailMode,
+  type Transport,
+  Unreachable,
+  verifyEvidence,
+} from "../src/index.js";
+import { decodeMessage, encode } from "../src/wire/bcs.js";
+import { Request } from "../src/wire/requests.js";
 import { type Fixture, startFixture } from "./fixture.js";
+import { pinned } from "./resident.js";
 
 const limit = { timeout: 120_000 };
 let fixture: Fixture;
@@ -25,11 +37,23 @@ async function member(servers = fixture) {
 }
 
 /** The member whom the fixture has for this library. */
-async function tess(servers: Fixture, saved = servers.read("libraries/typescript")): Promise<Group> {
-  const group = (await servers.client("tess", new SecretKey(servers.read("users/tess/user.key")))).restore(saved);
+async function tess(servers: Fixture, saved = servers.read("libraries/typescript"), options = {}): Promise<Group> {
+  const key = new SecretKey(servers.read("users/tess/user.key"));
+  const group = (await servers.client("tess", key, options)).restore(saved);
   await group.locate();
   return group;
 }
+
+/** As to an authority that ignores what it is shown. An honest one would stop the group at the first lost head. */
+const unheeded: Transport = {
+  addresses: pinned.addresses,
+  call(sent) {
+    const request = decodeMessage(Request, sent.body.subarray(1));
+    if (request.kind !== "Witness") return pinned.call(sent);
+    const body = Uint8Array.of(...sent.body.subarray(0, 1), ...encode(Request, { ...request, statement: null }));
+    return pinned.call({ ...sent, body });
+  },
+};
 
 /** Each snapshot brings a new statement of the same heads. */
 function withoutStatements(group: Group): string {
@@ -62,8 +86,9 @@ test("a lost receipt is caught after others write past it", limit, async (contex
     (group) => group.snapshot(),
     (group) => group.read(group.id, { kind: "From", start: 0n, count: 1 }),
   ];
-  for (const call of calls) await assert.rejects(call(await tess(restored, writer.save())), Forked);
-  const listing = (await tess(restored, reader.save())).list(reader.id, "Bans")[Symbol.asyncIterator]().next();
+  const device = (group: Group) => tess(restored, group.save(), { transport: unheeded });
+  for (const call of calls) await assert.rejects(call(await device(writer)), Forked);
+  const listing = (await device(reader)).list(reader.id, "Bans")[Symbol.asyncIterator]().next();
   await assert.rejects(listing, ({ evidence }: Forked) => {
     assert.deepEqual(verifyEvidence(evidence ?? assert.fail()).tenures, [1, 1]);
     return true;

@@ -181,10 +181,19 @@ fn a_forking_server_is_caught_with_evidence() {
     copy_tree(&world.path().join("earlier"), &data);
     start_on_copies(&mut server);
     bob.ok("send Guild another history");
+    stop_all(&mut server, Signal::TERM);
+    copy_tree(&data, &world.path().join("forked"));
+    start(&mut server);
     fs::write(ada.profile.join("evidence"), "in the way").unwrap();
     let errors = ada.fails("history Guild", Kind::ServerLied, "two histories");
     assert!(errors.contains("the evidence is not saved"), "{errors}");
     fs::remove_file(ada.profile.join("evidence")).unwrap();
+
+    // She has shown the server its signature, and that has stopped the group. The operator undoes it.
+    stop_all(&mut server, Signal::TERM);
+    fs::remove_dir_all(&data).unwrap();
+    copy_tree(&world.path().join("forked"), &data);
+    start_on_copies(&mut server);
     let errors = ada.fails("history Guild", Kind::ServerLied, "two histories");
     stop_all(&mut server, Signal::KILL);
 
