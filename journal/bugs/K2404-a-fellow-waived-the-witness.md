@@ -1,6 +1,6 @@
 # K2404: a replica that ran on waived the witness
 
-**Fixed.** Found by three testers (`core7/02` and `14`, `operator7/02`, `t-operator/01`), each, a model.
+**Fixed.** Found by three testers (`core7/02` and `14`, `operator7/02`), who were models.
 
 **How it showed.** Two voters went back to a snapshot of a clean stop while a third replica ran on. They asked no witness and made no jump, so one position had two receipts. So it had if the witness had not recorded the start after the snapshot.
 

@@ -1,6 +1,6 @@
 # K2414: copies were served without being synced
 
-**Fixed.** Found by the tester of records (`t-record/01`), a model.
+**Fixed.** Found by the tester of records, a model.
 
 **How it showed.** Replicas on fresh copies of their files gave receipts after `confirm copies`. A power cut then left empty files at all three.
 

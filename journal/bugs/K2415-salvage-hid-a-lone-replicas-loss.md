@@ -1,6 +1,6 @@
 # K2415: `server salvage` hid the loss at a server of one replica
 
-**Fixed.** Found by the second tester of the operator's tools (`t-operator/02`), a model.
+**Fixed.** Found by the second tester of the operator's tools, a model.
 
 **How it showed.** A salvaged witness renewed a lease that it had promised not to, and a salvaged home gave a short list of groups with no warning.
 
