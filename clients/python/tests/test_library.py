@@ -198,6 +198,20 @@ class Library(unittest.IsolatedAsyncioTestCase):
             )
             self.assertEqual((ended.returncode, ended.stdout), (0, "forked\n"), ended.stderr)
 
+    @unittest.expectedFailure  # K2728
+    def test_an_exit_handler_from_before_the_import_can_still_call(self) -> None:
+        program = """
+import asyncio, atexit, sys
+def last() -> None:
+    asyncio.run(client.load(guildhall.Storage.file(sys.argv[1])))
+    print("done")
+atexit.register(last)
+import guildhall
+client = guildhall.Client(guildhall.Keys.generate(), "Hal")
+"""
+        command = [sys.executable, "-c", program, str(HERE / "absent")]
+        self.assertEqual(subprocess.run(command, capture_output=True, text=True).stdout, "done\n")
+
     async def test_a_reader_resumes_from_what_was_confirmed_and_persisted(self) -> None:
         hall, link = await self.found()
         await post(hall, "one", "zwei é\0")
