@@ -15,11 +15,16 @@ const WRITE_MARGIN: usize = 4;
 /// needs a further connection there.
 const JOIN_MARGIN: usize = 16;
 
-/// For a home to which an overloaded authority has left too little credit ever to reach that.
-const OVERLOADED_MARGIN: usize = 2;
-
 /// About how long requests pile up when a group changes servers.
 const PAUSE: Duration = Duration::from_millis(250);
+
+fn margin(class: Class) -> usize {
+    match class {
+        Class::Write(_) | Class::Check(_) => WRITE_MARGIN,
+        Class::Join(_) | Class::Resume(_) | Class::History(_) => JOIN_MARGIN,
+        Class::Control => usize::MAX,
+    }
+}
 
 #[derive(Debug)]
 pub(super) struct Request {
@@ -185,8 +190,7 @@ impl HomeEnd {
                 opening,
             });
             self.peers[peer].requests.insert(id);
-            let class = request.class;
-            let is_busy = self.peers[peer].requests.len() > self.margin(class);
+            let is_busy = self.peers[peer].requests.len() > margin(request.class);
             self.expect_answer(peer, now);
             self.wants_spares |= is_busy && self.can_spread(target);
         }
@@ -222,22 +226,12 @@ impl HomeEnd {
         self.trunk.is_some() && target >= self.siblings
     }
 
-    fn margin(&self, class: Class) -> usize {
-        let is_short = self.overloaded_at.is_some() && self.requests.len() <= 2 * JOIN_MARGIN;
-        match class {
-            Class::Control => usize::MAX,
-            Class::Join(_) | Class::Resume(_) if is_short => OVERLOADED_MARGIN,
-            Class::Join(_) | Class::Resume(_) | Class::History(_) => JOIN_MARGIN,
-            Class::Write(_) | Class::Check(_) => WRITE_MARGIN,
-        }
-    }
-
     fn choose(&self, Request { class, refused_by, .. }: &Request, target: usize) -> Option<usize> {
         let is_open = |peer: &usize| !refused_by.contains(peer) && !self.peers[*peer].is_lost();
         if !self.can_spread(target) {
             return Some(target).filter(is_open);
         }
-        let margin = self.margin(*class);
+        let margin = margin(*class);
         let cost = |index: &usize| {
             let (peer, is_spare) = (&self.peers[*index], *index != target);
             let load = peer.requests.len().saturating_add(if is_spare { margin } else { 0 });
