@@ -24,4 +24,6 @@ So it says so in its acknowledgements, and they stay.
 
 **A wrong guess.** I first kept only the voter that was heard. But the second of a stranded zone grants the first one's trials, and so never campaigns itself. Its whole zone now stays.
 
+Two more were found by a tester: [K2416](../bugs/K2416-a-plan-alone-required-two-zones.md) and [K2417](../bugs/K2417-a-voter-that-could-not-be-called-stayed.md).
+
 A cut that refuses connections looks like ended processes, which are voted out before anyone has campaigned. Commits are then still in two zones.

@@ -122,7 +122,10 @@ fn seen(state: &State, now: &Membership, (leader, peer): (usize, usize), committ
         is_ready: is_heard
             && follower.ack.is_some_and(|it| it.is_whole)
             && follower.is_level_with(committed),
-        is_stranded: !is_heard && follower.stranded_at.is_some_and(|at| at.elapsed() < REST),
+        // One that still calls its leader has no cut link, and nobody may be able to call it.
+        is_stranded: !is_heard
+            && follower.stranded_at.is_some_and(|at| at.elapsed() < REST)
+            && state.sought_at[peer].is_none_or(|at| at.elapsed() > VOTE_OUT_AFTER / 2),
         command_set: follower.ack.map(|ack| ack.command_set),
     }
 }

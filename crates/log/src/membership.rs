@@ -18,6 +18,8 @@ pub type Extensions = BTreeMap<u16, Vec<u8>>;
 
 /// The tag of a membership whose one voter has had fellows.
 const BEREFT: u16 = 1;
+/// That of one whose voters have been spread over zones, and whose plan keeps them so.
+const ZONED: u16 = 2;
 /// The set of commands of the first release whose leaders keep each commit in two zones.
 const ZONED_SET: u32 = 3;
 
@@ -142,16 +144,18 @@ impl Membership {
             || !self.is_zoned()
     }
 
-    /// Whether a commit needs two zones. Any majority of the planned voters has them, so those that are
-    /// left must too, unless the operator has given up all other zones.
+    /// Whether a commit needs two zones. Any majority had them before any voter was voted out, so those
+    /// that are left must too, unless the operator has given up all other zones.
     pub(crate) fn is_zoned(&self) -> bool {
-        let planned = || self.members.values().filter(|it| it.duty == Duty::Voter);
-        let is_minor = |one: &Member| {
-            2 * planned().filter(|it| it.zone == one.zone).count() <= planned().count()
-        };
         self.switched_on >= ZONED_SET
+            && self.extensions.contains_key(&ZONED)
             && !self.share_a_zone(self.voters.iter().copied())
-            && planned().all(is_minor)
+    }
+
+    /// Whether no zone has most of `replicas`.
+    fn are_spread(&self, replicas: &BTreeSet<usize>) -> bool {
+        let beside = |one| replicas.iter().filter(|it| self.share_a_zone([one, **it])).count();
+        replicas.iter().all(|it| 2 * beside(*it) <= replicas.len())
     }
 
     /// Those that name no zone count as one.
@@ -171,9 +175,15 @@ impl Membership {
             && planned_voters(&self.members).len() > 1
     }
 
-    /// Notes whether this has lost all but one of the voters that it had `before`.
+    /// Notes what this owes to the membership `before` it.
     pub(crate) fn after(mut self, before: &Self) -> Self {
-        self.extensions.remove(&BEREFT);
+        self.extensions.retain(|tag, _| ![BEREFT, ZONED].contains(tag));
+        if self.are_spread(&planned_voters(&self.members))
+            && (before.extensions.contains_key(&ZONED)
+                || self.are_spread(&self.with_former_voters().voters))
+        {
+            self.extensions.insert(ZONED, Vec::new());
+        }
         if self.voters.len() == 1 && (before.voters.len() > 1 || before.is_bereft()) {
             self.extensions.insert(BEREFT, Vec::new());
         }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use guildhall_host::{Handler, Incoming, Response};
 use guildhall_log::{Doubt, Phase};
 use guildhall_testhost::run;
 use tokio::time::sleep;
@@ -115,6 +116,54 @@ fn a_cut_between_two_zones_votes_nobody_out_so_either_may_then_be_lost() {
             assert_eq!(voters(&cluster, last).len(), zones.len(), "seed {seed}");
             of(['a', 'b'][seed as usize % 2]).into_iter().for_each(|it| cluster.kill(it));
             assert_serves_within(&cluster, last, 2000).await;
+        });
+    }
+}
+
+/// K2416
+#[test]
+fn voters_that_have_yet_to_be_spread_over_zones_go_on_without_any_one_of_them() {
+    run(async {
+        let cluster = zoned(1, "aab").await;
+        *cluster.zones.lock() = "aabc";
+        cluster.addresses.lock().push("r3".into());
+        assert!(crate::members::arrange(&cluster, 0, &[0, 2, 3], &[]).await);
+        cluster.kill(2);
+        assert_serves_within(&cluster, 0, 1000).await;
+    });
+}
+
+struct Deaf;
+
+impl Handler for Deaf {
+    fn handle(self: Arc<Self>, _: Incoming) -> Response {
+        Box::pin(futures::stream::pending())
+    }
+}
+
+/// K2417
+#[test]
+fn a_voter_that_calls_the_others_and_cannot_be_called_is_voted_out() {
+    for zones in ["abc", "aabbc"] {
+        run(async {
+            let cluster = zoned(1, zones).await;
+            cluster.node(2).serve(Arc::new(Deaf));
+            until("its removal", || !voters(&cluster, 0).contains(&2)).await;
+        });
+    }
+}
+
+/// K2417
+#[test]
+fn a_voter_that_waits_at_its_gate_does_not_keep_its_dead_neighbour_voting() {
+    for seed in 0..4 {
+        run(async {
+            let cluster = zoned(seed, "aabbc").await;
+            [2, 3].into_iter().for_each(|it| cluster.node(it).pause());
+            sleep(ms(500)).await;
+            cluster.node(2).resume();
+            cluster.start(2).await;
+            until_voters(&cluster, 0, &[0, 1, 2, 4]).await;
         });
     }
 }
