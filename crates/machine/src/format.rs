@@ -150,6 +150,8 @@ pub(crate) enum Rule {
     ErasuresAreDated,
     /// A restart reads no unfinished copy, which a replay may not have folded yet.
     RestartsReadNoCopies,
+    /// A stream's jumps are counted anew after each declared loss.
+    LossesRenewJumps,
 }
 
 impl Rule {
@@ -157,6 +159,7 @@ impl Rule {
     const fn since(self) -> u8 {
         use Rule::*;
         match self {
+            LossesRenewJumps => 7,
             ChannelAllowances | PastsEndWithCuts => 7,
             CountedRefusals | Limits | StrictImports => 2,
             Heirs | OffersEndWithStays | LinksSpentTogether | HomesAreTold | HaltsEnd | Dating => 3,

@@ -1,4 +1,4 @@
-//! After a stop of most replicas that was unclean, or that no witness records, the disks may be an older snapshot's. So each stream
+//! After a stop of most replicas, the disks may be an older snapshot's. So each stream
 //! [jumps](guildhall_protocol::Jumps) before its next commit.
 //!
 //! No stream is marked for that, so an idle one costs nothing. Whether one is due follows from its last
@@ -32,6 +32,12 @@ pub struct Restart {
     pub(crate) arrivals: BTreeSet<TenureId>,
 }
 
+/// A loss `renews` its jumps under the rule for that.
+pub(crate) fn can_jump(stream: &Stream, chain: &Chain, renews: bool) -> bool {
+    let has_room = || stream.next_position(chain).is_some_and(|it| stream.jumps().has_room_at(it));
+    stream.jumps().len() < JUMPS_MAX || renews && has_room()
+}
+
 impl Restart {
     /// Whether an entry with this `deadline` could have been committed before the restart.
     pub(crate) fn may_have_forgotten(&self, deadline: Time, dating: &Dating) -> bool {
@@ -39,13 +45,18 @@ impl Restart {
     }
 
     /// Where `stream` must jump to before it takes another commit, if it must.
-    pub(crate) fn due_jump(&self, stream: &Stream, chain: &Chain) -> Option<Position> {
-        (stream.tip().time() <= self.until).then(|| self.jump_of(stream, chain))?
+    pub(crate) fn due_jump(
+        &self,
+        stream: &Stream,
+        chain: &Chain,
+        renews: bool,
+    ) -> Option<Position> {
+        (stream.tip().time() <= self.until).then(|| self.jump_of(stream, chain, renews))?
     }
 
     /// Where it would, unless it has jumped for this restart, or can no more.
-    pub(crate) fn jump_of(&self, stream: &Stream, chain: &Chain) -> Option<Position> {
-        (stream.jumps().len() < JUMPS_MAX).then_some(())?;
+    pub(crate) fn jump_of(&self, stream: &Stream, chain: &Chain, renews: bool) -> Option<Position> {
+        can_jump(stream, chain, renews).then_some(())?;
         let drawn = hash(Tag::Server, &("jump", self.salt, stream.tip().stream()));
         let mark = u64::from_le_bytes(std::array::from_fn(|at| drawn.0[at])) % CHOICES;
         let least = stream.next_position(chain)? + JUMP_POSITIONS.start;

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use guildhall_protocol::limits::JUMPS_MAX;
 use guildhall_protocol::{Salt, Time};
 
 use crate::format::Rule;
+use crate::restart::can_jump;
 use crate::{Changes, Group, Halt, Outcome, Phase, Restart, TenureId, View};
 
 fn latest_time(group: &Group) -> Time {
@@ -32,8 +32,10 @@ impl View {
                 .doubt(u64::from_le_bytes(std::array::from_fn(|at| salt[salt.len() - 1 - at])));
         }
         // Only a declared loss gives these new positions.
+        let renews = self.rules().has(Rule::LossesRenewJumps);
         let has_no_jump = |it: &&Arc<Group>| {
-            it.tenure.governs() && it.streams.values().any(|it| it.jumps().len() >= JUMPS_MAX)
+            it.tenure.governs()
+                && !it.streams.values().all(|stream| can_jump(stream, &it.tenure.chain, renews))
         };
         for id in Vec::from_iter(self.groups.values().filter(has_no_jump).map(|it| it.id())) {
             let before = Box::new(self.groups[&id].tenure.phase.clone());

@@ -38,6 +38,8 @@ pub(crate) enum Fault {
     Late,
     #[error("a user is in more than {} circles", import::COPIED_CIRCLES_MAX)]
     Circles,
+    #[error("a stream has more jumps than this server's earlier release takes")]
+    Jumps,
     #[error("the streams do not end where the source says, or disagree with each other")]
     Unfinished,
     #[error("it lacks a commit that the source has signed for the group's owner")]

@@ -172,7 +172,7 @@ fn a_dormant_circle_is_erased_after_thirty_days() {
 }
 
 #[test]
-fn a_restart_holds_a_group_that_has_a_stream_with_no_jump_left() {
+fn a_restart_holds_a_group_that_has_a_stream_with_no_jump_left_and_its_reopening_gives_more() {
     let (chain, mut changes) = (chain(), Changes::default());
     let (id, (stream, wide)) = (TenureId::current(&chain), created(&chain, OWNER, NOW));
     let tenure = TenureState::new(id, 0, chain, key(TENURE), Phase::Serving);
@@ -186,4 +186,23 @@ fn a_restart_holds_a_group_that_has_a_stream_with_no_jump_left() {
         view.make_jumps(id, &mut changes);
     }
     assert!(!view.groups[&id].tenure.governs());
+
+    let (old, server) = (crate::fixture::chain(), key(SERVER).public());
+    let order = key(OWNER).sign(old.loss_order(server));
+    let loss = key(SERVER).sign(old.loss((server, key(STRANGER).public()), 1, 0, Some(order)));
+    let known =
+        Arc::new((*old).clone().appended(&[guildhall_protocol::Record::Loss(loss)]).unwrap())
+            .into();
+    let (key, missing, keys) = (key(STRANGER), <_>::default(), Vec::new());
+    view.apply(
+        NOW,
+        Command::DeclareLoss { known, key, salt: [0; 16], missing, keys },
+        &mut changes,
+    );
+    let restarted = Command::Restarted { branch: 2, term: 1, salt: [7; 16], keeps_leases: false };
+    view.apply(NOW, restarted, &mut changes);
+    view.make_jumps(id.next(), &mut changes);
+    let group = &view.groups[&id.next()];
+    assert!(group.tenure.governs(), "K2413: it is held again");
+    assert_eq!(group.streams[&stream].jumps().len(), guildhall_protocol::limits::JUMPS_MAX + 1);
 }

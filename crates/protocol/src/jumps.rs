@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::index::base_of;
-use crate::limits::{JUMP_POSITIONS, JUMPS_MAX};
+use crate::limits::{JUMP_POSITIONS, JUMPS_MAX, LISTED_JUMPS_MAX};
 use crate::{Chain, Content, Position, Positions, Tenure, bounded, within_loss};
 
 /// A commit from which positions count on.
@@ -20,7 +20,7 @@ pub struct Jump {
 /// A stream's jumps, ascending. A declared loss ends the effect of those before it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
-pub struct Jumps(#[serde(deserialize_with = "bounded::list::<JUMPS_MAX, _, _>")] Vec<Jump>);
+pub struct Jumps(#[serde(deserialize_with = "bounded::list::<LISTED_JUMPS_MAX, _, _>")] Vec<Jump>);
 
 impl std::ops::Deref for Jumps {
     type Target = [Jump];
@@ -64,7 +64,12 @@ impl Jumps {
 
     /// Whether the next commit, which `tenure` makes at `index`, may jump to `position`.
     pub fn admit(&self, tenure: &Tenure, index: u64, position: Position) -> bool {
-        self.len() < JUMPS_MAX && is_jump(self.position(tenure, index), position)
+        self.has_room_at(position) && is_jump(self.position(tenure, index), position)
+    }
+
+    /// Whether there may be another under the loss number of `position`.
+    pub fn has_room_at(&self, position: Position) -> bool {
+        self.len() < LISTED_JUMPS_MAX && self.under(base_of(position)).len() < JUMPS_MAX
     }
 
     /// Takes note of the commit at `index`, if it is a later jump than these.

@@ -144,8 +144,10 @@ pub const PARCEL_ROUNDS_MAX: usize = 1024;
 pub const EXTENSIONS_MAX: usize = 16;
 /// The bytes of their values together.
 pub const EXTENSIONS_BYTES_MAX: usize = 1024;
-/// The jumps of one stream. It makes no more, so all its positions keep their loss number.
+/// The jumps of one stream under one loss number. It makes no more, so all its positions keep that number.
 pub const JUMPS_MAX: usize = 1024;
+/// Those under all loss numbers, which its settings list.
+pub const LISTED_JUMPS_MAX: usize = 16 * JUMPS_MAX;
 /// How many positions one jump passes over.
 pub const JUMP_POSITIONS: std::ops::Range<u64> = 1 << 28..3 << 28;
 /// Groups in one [`crate::WakeUp`].

@@ -236,7 +236,7 @@ fn cause_of(halt: &Halt) -> &'static str {
         }
         Halt::Held(_) => {
             "held: fewer than two replicas had data of their own, as after a restore, so later \
-                 commits, purges and bans may be missing"
+                 commits, purges and bans may be missing. Or a stream has used up its jumps"
         }
         Halt::Failed(_) => {
             "held: one of its commands met a bug in this program, which the log names. Nothing is lost"

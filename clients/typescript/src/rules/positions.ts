@@ -5,7 +5,7 @@
 // tenure that made the commit, plus what the stream has jumped under that number. Until a loss or a jump the two are the same.
 
 import type { Index, Position } from "../wire/numbers.js";
-import { JUMPS_MAX, type Jumps } from "../wire/state.js";
+import { JUMPS_MAX, type Jumps, LISTED_JUMPS_MAX } from "../wire/state.js";
 
 const INDEX_MAX = 2n ** 40n - 1n;
 /** One jump passes over this many positions at least, and fewer than three times as many. */
@@ -51,7 +51,9 @@ function positionFrom(jumps: Jumps, base: bigint, index: Index): Position {
 
 /** Whether the next commit, which `tenure` makes at `index`, may jump to `position`. */
 export function admitsJump(jumps: Jumps, tenure: { readonly loss: number }, index: Index, position: Position): boolean {
-  return jumps.length < JUMPS_MAX && isJump(positionIn(jumps, tenure, index), position);
+  const sinceLoss = jumps.filter((it) => baseOf(it.position) === baseOf(position));
+  const hasRoom = jumps.length < LISTED_JUMPS_MAX && sinceLoss.length < JUMPS_MAX;
+  return hasRoom && isJump(positionIn(jumps, tenure, index), position);
 }
 
 function isJump(from: Position, to: Position): boolean {

@@ -193,8 +193,10 @@ export const NO_RULES: Rules = {
 };
 
 export const JUMPS_MAX = 1024;
+/** Those under all its loss numbers. */
+export const LISTED_JUMPS_MAX = 16 * JUMPS_MAX;
 /** The commits from which a stream's positions count on, since its server had stopped uncleanly. */
-export const Jumps = list(struct({ index: Index, position: Position }), JUMPS_MAX);
+export const Jumps = list(struct({ index: Index, position: Position }), LISTED_JUMPS_MAX);
 export type Jumps = Infer<typeof Jumps>;
 
 const AddedIn4 = struct({ locked: bool, previewed: bool, extensions: Extensions });

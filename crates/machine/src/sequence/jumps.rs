@@ -4,10 +4,16 @@ use guildhall_protocol::{Addressed, Content, Position, StreamId, Time};
 
 use super::Sequencer;
 use crate::Write;
+use crate::format::Rule;
 
 impl Sequencer<'_> {
+    fn renews_jumps(&self) -> bool {
+        self.rules.has(Rule::LossesRenewJumps)
+    }
+
     fn due_jump(&self, stream: StreamId) -> Option<Position> {
-        self.restart.as_ref()?.due_jump(self.group.streams.get(&stream)?, &self.group.tenure.chain)
+        let (held, chain) = (self.group.streams.get(&stream)?, &self.group.tenure.chain);
+        self.restart.as_ref()?.due_jump(held, chain, self.renews_jumps())
     }
 
     pub fn jump(&mut self, stream: StreamId) {
@@ -20,7 +26,10 @@ impl Sequencer<'_> {
         let (tenure, held) = (&self.group.tenure, self.group.streams.get(&stream));
         let restart =
             self.restart.as_ref().filter(|it| it.may_have_forgotten(deadline, &tenure.dating));
-        self.jump_to(stream, restart.and_then(|it| it.jump_of(held?, &tenure.chain)));
+        self.jump_to(
+            stream,
+            restart.and_then(|it| it.jump_of(held?, &tenure.chain, self.renews_jumps())),
+        );
     }
 
     fn jump_to(&mut self, stream: StreamId, position: Option<Position>) {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use guildhall_protocol::limits::CIRCLES_MAX;
+use guildhall_protocol::limits::{CIRCLES_MAX, JUMPS_MAX};
 use guildhall_protocol::{Class, Content, Counter, Entry, Slots};
 
 use super::Fault;
@@ -199,7 +199,11 @@ impl View {
                 }
                 let is_ready =
                     group.tenure.incoming().is_some_and(|copy| copy.final_heads().is_some());
+                let has_many_jumps = group.streams[&stream].jumps().len() > JUMPS_MAX;
                 match (head.class, head.position) {
+                    _ if has_many_jumps && !self.rules().has(Rule::LossesRenewJumps) => {
+                        Err(Fault::Jumps)
+                    }
                     _ if !self.rules().has(Rule::StrictImports) => Ok(()),
                     last if is_ready && last != (Class::Seal, size) => Err(Fault::Late),
                     _ if most_circles > COPIED_CIRCLES_MAX => Err(Fault::Circles),
