@@ -6,7 +6,7 @@
 
 **Cause.** Raft assumes that what a replica has committed is in every later leader's log, and nothing checked it. Both starts from the snapshot also reached the same terms, so the entries could not even be told apart. And three learners of six replicas were no minority for the digests.
 
-**Fix.** A restart lands on one of 2²⁴ terms. Each request of a leader is compared with what was committed here, and the replica stops at the first contradiction (`log/src/cut_off.rs`). It stays stopped, and has a fellow hold the groups, once. Digests are compared only with voters.
+**Fix.** A restart lands on one of 2²⁴ terms. Each request of a leader is compared with what was committed here, and the replica stops at the first contradiction (`log/src/cut_off.rs`). Where the leader has trimmed those entries, the refill compares the two lineages. So does a fellow, if the digests stop it first, which the simulation found. It stays stopped, and has a fellow hold the groups, once. Digests are compared only with voters.
 
 **Test.** `divergence::learners_that_are_ahead_of_a_rollback_sign_nothing_and_have_the_groups_held_once`.
 

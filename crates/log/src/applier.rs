@@ -215,7 +215,14 @@ impl<M: Machine> Applier<M> {
             Order::Manifest(done) => {
                 let _ = done.send((self.applied.clone(), self.machine.manifest()));
             }
-            Order::Fetch(manifest, from, done) => {
+            // The machine takes what it has and the manifest lacks for lost.
+            Order::Fetch((position, _), _, done)
+                if count_through(position) <= count_through(self.applied.position) =>
+            {
+                let error = io::Error::other("the peer is no further than this replica");
+                let _ = done.send(std::future::ready(Err(error)).boxed());
+            }
+            Order::Fetch((_, manifest), from, done) => {
                 let fetch = unless_outdated(&self.replica, self.machine.fetch(manifest, from));
                 let _ = done.send(fetch.map_ok(|staged| Box::new(staged) as Staged).boxed());
             }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::sync::oneshot;
 
-use crate::entry::Mark;
+use crate::entry::{Mark, Position};
 
 /// A machine's `Staged`.
 pub type Staged = Box<dyn Any + Send>;
@@ -17,7 +17,12 @@ pub enum Order {
     /// Save all that is applied.
     Checkpoint(oneshot::Sender<Mark>),
     Manifest(oneshot::Sender<(Mark, BuildManifest)>),
-    Fetch(Bytes, usize, oneshot::Sender<BoxFuture<'static, io::Result<Staged>>>),
+    /// The state that a manifest of this position describes, from this replica.
+    Fetch(
+        (Option<Position>, Bytes),
+        usize,
+        oneshot::Sender<BoxFuture<'static, io::Result<Staged>>>,
+    ),
     /// Replace the state, and save it.
     Install(Mark, Staged, oneshot::Sender<()>),
     /// Finish the running checkpoint, and drop the machine.

@@ -13,7 +13,7 @@ use futures::TryFutureExt;
 use guildhall_flow::{CALL_LIMIT, RETRY_MAX, UPKEEP_PERIOD};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::entry::{Mark, count_through};
+use crate::entry::Mark;
 use crate::orders::{Order, Staged};
 use crate::replica::Replica;
 use crate::wire::Request;
@@ -126,10 +126,7 @@ async fn fetch(
         return Err(io::Error::other("the peer's state is of a later release"));
     }
     *earlier = Some(manifest.clone());
-    if count_through(mark.position) <= *replica.applied.borrow() {
-        return Err(io::Error::other("the peer is no further than this replica"));
-    }
-    let fetch = replica.order(|done| Order::Fetch(manifest, source, done)).await;
+    let fetch = replica.order(|done| Order::Fetch((mark.position, manifest), source, done)).await;
     Ok((mark, fetch.ok_or_else(|| io::Error::other("the log has stopped"))?.await?))
 }
 

@@ -229,8 +229,9 @@ pub enum ReplicaRequest {
     Leases { server: Hint, round: crate::lease_round::Round },
     /// By a process with no log: where are the server's replicas?
     Replicas,
-    /// The asker has applied commands, up to this time, that its leader lacks. `Yes` once the groups are held.
-    WentBack { shown: Time },
+    /// The asker has applied commands, up to this time, that its leader lacks: surely, or if this log's lineage shows
+    /// it. `Yes` once the groups are held, or need not be.
+    WentBack { shown: Time, lineage: Option<(u8, guildhall_machine::Lineage)> },
     /// Which servers have told this replica that it is their witness, or no longer is?
     Namings,
 }

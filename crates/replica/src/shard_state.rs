@@ -40,6 +40,8 @@ pub struct Comparison {
     pub sample: Mutex<Option<(u32, Arc<View>)>>,
     pub digests: Mutex<Digests>,
     pub has_diverged: AtomicBool,
+    /// A refill has found that the leader lacks commands which were applied here.
+    pub is_ahead: tokio::sync::Notify,
 }
 
 type Searches = Arc<Mutex<BTreeMap<Space, Search>>>;

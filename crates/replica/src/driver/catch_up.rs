@@ -53,6 +53,11 @@ pub fn catch_up(
         let decoded = copier.threads.bulk(move || decode(&manifest)).await;
         let Manifest { outline, accounts, owed, awaited_names, meters, folded } =
             decoded.map_err(io::Error::other)?;
+        // The log cannot compare entries that its leader has trimmed.
+        if outline.lineage.has_lost_any_of(&copier.sink.local.lineage) {
+            copier.sink.state.comparison.is_ahead.notify_one();
+            return Err(io::Error::other("the peer lacks commands that were applied here"));
+        }
         let streams = match streams(&copier, &outline, &folded).await {
             Err(CopyError::NoRoom) => {
                 free_room(&copier, &outline).await.map_err(io::Error::other)?;

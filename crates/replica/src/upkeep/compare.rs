@@ -5,11 +5,10 @@
 
 use std::sync::atomic::Ordering;
 
-use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
 use guildhall_flow::UPKEEP_PERIOD;
-use guildhall_machine::{Command, Digest, period};
+use guildhall_machine::{Command, Digest, Lineage, period};
 use guildhall_protocol::Time;
 
 use crate::peer::{PeerFrame, ReplicaRequest, ask_replica};
@@ -41,6 +40,7 @@ pub fn compare(shard: Shard) -> impl Future<Output = ()> {
             None => tokio::select! {
                 biased;
                 () = shard.log.until_cut_off() => Some(shard.view().time),
+                () = comparison.is_ahead.notified() => Some(shard.view().time),
                 () = until_outvoted(&shard, log) => None,
             },
         };
@@ -62,7 +62,12 @@ pub fn compare(shard: Shard) -> impl Future<Output = ()> {
             }
             disk.sync_dir(&directory)
         });
-        let tell = OptionFuture::from(ahead.map(|shown| tell_of_rollback(&shard.state, shown)));
+        // The digests may have shown a rollback before the log did.
+        let view = shard.view();
+        let lineage = ahead.is_none().then(|| (log, view.lineage.clone()));
+        let request = ReplicaRequest::WentBack { shown: ahead.unwrap_or(view.time), lineage };
+        drop(view);
+        let tell = tell_of_rollback(&shard.state, request);
         let mark = mark.inspect_err(|error| {
             tracing::error!(log, %error, "cannot record that this replica must stay stopped");
         });
@@ -70,9 +75,8 @@ pub fn compare(shard: Shard) -> impl Future<Output = ()> {
     }
 }
 
-/// Returns once a fellow has held the groups.
-async fn tell_of_rollback(ShardState { host, config, .. }: &ShardState, shown: Time) {
-    let request = ReplicaRequest::WentBack { shown };
+/// Returns once a fellow has held the groups, or found no need.
+async fn tell_of_rollback(ShardState { host, config, .. }: &ShardState, request: ReplicaRequest) {
     loop {
         for peer in config.peers() {
             if let Some(PeerFrame::Yes) = ask_replica(host, config, peer, &request).await {
@@ -84,9 +88,24 @@ async fn tell_of_rollback(ShardState { host, config, .. }: &ShardState, shown: T
 }
 
 /// The fellow's end. Nothing says where the two histories parted, so all time is in doubt.
-pub(super) async fn hold_for(replica: &Replica, shown: Time) -> Answer<PeerFrame> {
+pub(super) async fn hold_for(
+    replica: &Replica,
+    shown: Time,
+    lineage: Option<(u8, Lineage)>,
+) -> Answer<PeerFrame> {
     let first = &replica.shards[0];
-    if !first.confirmed_view().await?.ticks.is_settled(shown) {
+    let mut is_lost = lineage.is_none();
+    if let Some((log, lineage)) = lineage {
+        is_lost = replica
+            .shards
+            .get(usize::from(log))
+            .ok_or(PeerFrame::No)?
+            .confirmed_view()
+            .await?
+            .lineage
+            .has_lost_any_of(&lineage);
+    }
+    if is_lost && !first.confirmed_view().await?.ticks.is_settled(shown) {
         hold_all(replica, 0, shown.max(first.log.now())).await.ok_or(PeerFrame::No)?;
     }
     Ok(PeerFrame::Yes)

@@ -102,7 +102,9 @@ pub async fn answer_replica(replica: &Replica, request: ReplicaRequest) -> Answe
             let shard = replica.shards.get(usize::from(log)).ok_or(PeerFrame::No)?;
             return Ok(PeerFrame::Digests(shard.state.comparison.digests.lock().clone()));
         }
-        ReplicaRequest::WentBack { shown } => return compare::hold_for(replica, shown).await,
+        ReplicaRequest::WentBack { shown, lineage } => {
+            return compare::hold_for(replica, shown, lineage).await;
+        }
         ReplicaRequest::Announce { tenure, successor } => {
             replica.announce(tenure, &successor);
             return Ok(PeerFrame::Yes);

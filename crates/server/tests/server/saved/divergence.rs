@@ -113,7 +113,8 @@ fn a_replica_that_differs_shows_nobody_its_own_history() {
 #[test]
 fn learners_that_are_ahead_of_a_rollback_sign_nothing_and_have_the_groups_held_once() {
     // The voters take fewer entries than they lost, or more. Both starts from the snapshot elect alike.
-    for (seed, later) in (0..3).flat_map(|seed| [(seed, 0), (seed, 40)]) {
+    // After the most, they trim their logs.
+    for (seed, later) in (0..4).flat_map(|seed| [(seed, 0), (seed, 40), (seed, 41)]) {
         run(async {
             let world = World::new(seed);
             let placement = Placement::new(<_>::default(), [3, 4, 5].into());
@@ -135,6 +136,11 @@ fn learners_that_are_ahead_of_a_rollback_sign_nothing_and_have_the_groups_held_o
             sleep(seconds(3)).await;
             for _ in 0..later {
                 writer.group.send_text(scene.stream, "later").await.unwrap();
+            }
+            if later == 41 {
+                let trimming = writer.group.send_text(scene.stream, "trims").await.unwrap();
+                writer.group.retract(scene.stream, trimming.position()).await.unwrap();
+                sleep(seconds(60)).await;
             }
 
             scene.world.heal();

@@ -84,3 +84,18 @@ fn a_server_with_no_group_founds_and_takes_none_until_its_witness_has_answered()
         });
     }
 }
+
+/// A stated limit: the witness has only ticks, and the disks are those of a power cut.
+#[test]
+#[should_panic(expected = "K6: it serves without a saved commit")]
+fn a_named_witness_shows_disks_that_go_back_by_less_than_a_tick() {
+    run(async {
+        let (scene, _witness) = Scene::witnessed().await;
+        let reader = scene.member().await;
+        sleep(seconds(22)).await;
+        let disks = scene.first.back_up();
+        scene.say("saved").await;
+        scene.first.restore(&disks).await;
+        assert!(reader.group.snapshot().await.is_err(), "K6: it serves without a saved commit");
+    });
+}
