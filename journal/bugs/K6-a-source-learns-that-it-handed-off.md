@@ -104,3 +104,24 @@ The expected failure of the first is `jumps::a_server_with_nobody_to_ask_notices
 
 **A second reader, a model, upheld the first and the third. The second stays open** where the machines can see that they were suspended, as when their clocks leap: a jump is harmless after a pause too.
 Its expected failure is `a_server_with_nobody_to_ask_jumps_after_all_its_machines_were_suspended`. The jump would have to come before any commit that was waiting, which only the gate can ensure today.
+
+## A snapshot of memory
+
+**Open. [A patch](../decisions/suspensions.patch) jumps where the clocks leap, and is left out.** The agreed time runs on while any replica does. So if two clocks are suddenly 30 s ahead of it, all were suspended, or were set together. Whichever replica sees that names a restart, as the gate does: streams jump, and a named witness is asked.
+A replica whose own clock leaps stamps no batch until it has heard a fellow's anew, so a write that was waiting comes after the jump.
+
+| Option, by reasoning | Verdict |
+|---|---|
+| A suspended replica goes through its gate again | It would need every voter, and one wrong clock would cost an election. |
+| The leader goes by its own clock | One wrong clock would have writes wait for the witness. |
+| Any long silence | A split is no sign of a snapshot. |
+
+With it the expected failure passes, once that sets the machines' clocks: it only pauses their traffic. One wrong clock makes no jump. So do the log's tests, and about 1,380 of the server's but one:
+`standby_clocks::the_lag_counts_the_time_that_a_cut_was_on_its_way` sets all clocks ahead and then counts commits by their positions. The clients' tests and those on real processes were not run with it, which is why it stays out.
+
+It would make a pause of all replicas for 30 s count as a start of all. It would not cover clocks that are set right only after the first writes.
+
+## A rollback of under 13 s
+
+**Open.** Within one run it shows to no witness, since ticks are 10 s apart. Positions jump, and a member who holds a lost commit stops the group. Only a word to the witness before each receipt would close it, which was not built.
+The expected failure is `restarts::a_named_witness_shows_disks_that_go_back_by_less_than_a_tick`.

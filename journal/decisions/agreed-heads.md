@@ -56,3 +56,20 @@ It changes the timing of every test of the server, so it needs a whole run of th
 | Agree only after a start or a refill | It costs nothing under load, and covers a damaged checkpoint. But it misses what goes wrong while a replica runs, which is K67. |
 | Send the sum with the log's next message | No frames, but each answer would wait a further beat, and an idle log would need a round for it. |
 | Listen to one fellow only | Half the frames. Each death of that one would stall answers until it is noticed. |
+
+## A third look, with the whole suite
+
+[The patch](agreed-heads.patch) now has the cheapest form that was found. Only voters send sums, no task waits for a replica that is no voter, and it is off while a voter runs 0.7.0, which sends none.
+Its tests pass, among them the expected failure. About 1,380 of the server's tests were run with it, and five failed that passed without it, on a later base:
+
+| Test | Showed |
+|---|---|
+| `calming::a_link_that_stutters_…` | One of its settings broke a bound |
+| `quotas::retracting_one_message_again_…` | 700 taken, for 800 |
+| `promises::thousands_of_circles_…` | As in the first attempt |
+| `standbys::nor_does_it_hide_one_that_they_hear_of_before_it_serves` | No write within 10 s of a rescue |
+| `privacy::a_replaced_key_shows_none_of_its_users_circles` | The two histories' answers differed |
+
+None was traced, and the last may be a real leak. **So it is still left out, and K67 stays open.** Processor time was not measured.
+
+Not built: followers that listen only to their leader, which costs them a whole round trip by reasoning. And signing while a fellow has agreed within the last second, which would cost no wait, and shorten the 12 s without closing them.
