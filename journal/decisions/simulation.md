@@ -90,3 +90,8 @@ Seeds 10,000 to 19,999 were run at `85dcf05`, after refusals became final and th
 
 Of seeds 3000000..3010500 at `ab2a607`, four failed: two in [the last step of a handoff](one-crossing.md#a-targets-word-ended-the-repeats), and two [behind a slow link](full-links.md).
 With those mended, seeds 4000000..4010000 pass at `9cde85f`, and so do `faults.toml` and `twins.toml` with seeds 4412 and 4411.
+
+## Voters, learners and fellows that run on
+
+K2400 to K2406 lay in what no seed drew. The focus `Lineups` draws it, and checks each receipt against the disks as it comes, which needs no further fault to show a lost copy.
+Its writers remember nothing, since a member who holds a lost commit would stop the group, and hide what the server had missed. Planted faults take the fixes out again.

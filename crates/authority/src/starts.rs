@@ -97,6 +97,10 @@ impl Authority {
     }
 
     fn is_started_by(&self, recorded: &Option<Restarts>) -> bool {
+        #[cfg(feature = "planted")]
+        if guildhall_machine::planted::has(guildhall_machine::planted::Fault::StartOnlyOnce) {
+            return recorded.is_some();
+        }
         // In this order, since a restart is in the view before it ceases to be awaited.
         let is_last = |(shard, restart): (&Shard, &Option<Salt>)| {
             !shard.log.awaits_restart() && last_restart(shard) == *restart

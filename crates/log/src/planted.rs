@@ -19,7 +19,7 @@ pub enum Fault {
     JudgeByPresentVoters,
     /// The one voter that is left of several commits by itself.
     CommitAlone,
-    /// A replica lets its leader replace entries that it has applied.
+    /// A replica lets its leader replace entries that it has applied, and two starts from one disk reach one term.
     ReplaceApplied,
     /// A log with anything but zeros or half a record past its synced end is dropped whole.
     DropLogAtHole,

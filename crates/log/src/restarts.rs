@@ -61,6 +61,10 @@ pub fn judge(replica: &Replica, own: Standing) -> bool {
 /// By how much a restart raises the term. Raft takes entries of one term for one leader's, so two starts
 /// from one snapshot must not reach the same. All who find it together draw alike, and elect only once.
 pub fn step(replica: &Replica) -> u64 {
+    #[cfg(feature = "planted")]
+    if crate::planted::has(crate::planted::Fault::ReplaceApplied) {
+        return 1;
+    }
     let memberships = replica.state.lock().gate.memberships();
     let voters = BTreeSet::from_iter(memberships.iter().flat_map(|it| it.membership.electorate()));
     let (time, own) = (replica.time.lock(), replica.config.replica);

@@ -19,6 +19,8 @@ pub enum Fault {
     TenureByNumber,
     /// An authority signs a refusal of an ask whose signature is bad.
     RefuseSpoiltSignature,
+    /// A replica that has once started takes no note of later restarts.
+    StartOnlyOnce,
     /// A removal from the group panics between that commit and those in the circles.
     PanicInRemoval,
 }

@@ -21,6 +21,7 @@ mod door;
 mod faults;
 mod fronts;
 mod handoffs;
+mod lineups;
 mod marker;
 mod model;
 mod numbers;

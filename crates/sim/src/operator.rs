@@ -27,6 +27,7 @@ pub struct Operator {
     /// What each replica gets at its next start.
     pub command_set: Mutex<u32>,
     pub push: Mutex<Option<Arc<dyn PushService>>>,
+    may_diverge: Mutex<bool>,
     logs: u8,
     sealed_apart: bool,
     witness: Mutex<Option<Hint>>,
@@ -96,6 +97,7 @@ impl Operator {
             key,
             command_set: Mutex::new(stage.plan.command_set),
             push: Mutex::default(),
+            may_diverge: Mutex::default(),
             logs: stage.plan.logs,
             sealed_apart: stage.dice.one_in(2),
             machines: Mutex::new(addresses.iter().map(machine).collect()),
@@ -232,10 +234,15 @@ impl Operator {
         }
     }
 
+    /// Says whether replicas are right to stop, because the voters have gone back.
+    pub fn may_diverge(&self, may: bool) {
+        *self.may_diverge.lock() = may;
+    }
+
     /// Every process is asked as it ends, since a new start would hide that its state differed.
     fn check_agreement(&self, server: &Server) {
         let Status { replica, diverged_logs, .. } = server.status();
-        if !diverged_logs.is_empty() {
+        if !diverged_logs.is_empty() && !*self.may_diverge.lock() {
             let detail = format!("{}{replica} diverged in logs {diverged_logs:?}", self.name);
             self.stage.record.violate(Rule::OneHistory, detail);
         }

@@ -1,5 +1,6 @@
 //! An operator who adds, removes and moves replicas while everything else goes wrong.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use guildhall_host::Task;
@@ -17,6 +18,7 @@ pub const MACHINES_MAX: usize = 5;
 /// What the operator wants of a server's machines.
 #[derive(Default)]
 pub struct Wish {
+    zones: BTreeMap<usize, String>,
     learners: Vec<usize>,
     /// It runs all the same, and is added again when the faults are mended.
     removed: Option<usize>,
@@ -26,8 +28,12 @@ pub struct Wish {
 }
 
 impl Wish {
+    pub fn of(zones: BTreeMap<usize, String>, learners: Vec<usize>) -> Self {
+        Self { zones, learners, ..Self::default() }
+    }
+
     pub fn placement(&self) -> Placement {
-        Placement::new(<_>::default(), self.learners.iter().copied().collect())
+        Placement::new(self.zones.clone(), self.learners.iter().copied().collect())
     }
 }
 

@@ -82,6 +82,9 @@ async fn simulate(seed: u64, focus: Option<&str>) -> Report {
     if focus == Some("Replays") {
         return story(seed, crate::replays::play).await;
     }
+    if let Some(name @ ("Lineups" | "LearnersAhead")) = focus {
+        return story(seed, async |cast| crate::lineups::play(cast, name != "Lineups").await).await;
+    }
     if focus == Some("Thieves") {
         return story(seed, crate::thieves::play).await;
     }

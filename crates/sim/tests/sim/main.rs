@@ -5,6 +5,7 @@ mod channels;
 mod crowd;
 mod door;
 mod fronts;
+mod lineups;
 mod outboxes;
 mod planted;
 mod quick;

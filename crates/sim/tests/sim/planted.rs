@@ -51,6 +51,30 @@ fn a_volume_that_passes_for_its_replacement_loses_a_saved_commit() {
 }
 
 #[test]
+fn a_last_voter_that_commits_alone_gives_receipts_from_one_disk() {
+    log::planted::set(Some(log::planted::Fault::CommitAlone));
+    assert_breaks("Lineups", Rule::Saved, "is only in the zones");
+}
+
+#[test]
+fn judging_by_the_voters_that_an_old_disk_names_serves_that_disk() {
+    log::planted::set(Some(log::planted::Fault::JudgeByPresentVoters));
+    assert_breaks("Lineups", Rule::Saved, "disks that have gone back gave a receipt");
+}
+
+#[test]
+fn a_fellow_that_has_run_on_and_waives_the_witness_has_old_disks_served() {
+    server::planted::set(Some(server::planted::Fault::StartOnlyOnce));
+    assert_breaks("Lineups", Rule::Saved, "disks that have gone back gave a receipt");
+}
+
+#[test]
+fn a_learner_that_lets_applied_entries_be_replaced_gives_false_receipts() {
+    log::planted::set(Some(log::planted::Fault::ReplaceApplied));
+    assert_breaks("LearnersAhead", Rule::Saved, "is not in the history");
+}
+
+#[test]
 fn heads_read_stream_by_stream_are_not_atomic() {
     server::planted::set(Some(server::planted::Fault::HeadsStreamByStream));
     assert_breaks("Zigzag", Rule::Atomic, "");
