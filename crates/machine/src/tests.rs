@@ -187,6 +187,7 @@ fn a_restart_holds_a_group_that_has_a_stream_with_no_jump_left_and_its_reopening
     }
     assert!(!view.groups[&id].tenure.governs());
 
+    view.apply(NOW, Command::Learn(crate::fixture::chain().into()), &mut changes);
     let (old, server) = (crate::fixture::chain(), key(SERVER).public());
     let order = key(OWNER).sign(old.loss_order(server));
     let loss = key(SERVER).sign(old.loss((server, key(STRANGER).public()), 1, 0, Some(order)));
