@@ -138,7 +138,10 @@ mod tests {
     fn silent_voters_go_until_two_are_left() {
         let five = [0, 1, 2, 3, 4];
         assert_eq!(steps(&five, &five, &[1, 3]), ["01234+", "0234+", "024+"]);
-        assert_eq!(steps(&[0, 1, 2], &[0, 1, 2], &[1, 2]), ["012+", "02+"]);
+        assert_eq!(steps(&[0, 1, 2], &[0, 1, 2], &[1]), ["012+", "02+"]);
+        assert_eq!(steps(&[0, 2], &[0, 1, 2], &[1, 2]), ["02+"]);
+        // Either change would wait for the other to come back.
+        assert_eq!(steps(&[0, 1, 2], &[0, 1, 2], &[1, 2]), ["012+"]);
     }
 
     #[test]
