@@ -1,6 +1,7 @@
 # K2552: lateness counted as lying
 
-**Fixed.** A design review foresaw it, and two testers showed it. All were models.
+**Fixed for honest homes. Open for liars,** who now escape a promised report: see the cost. That has no expected failure.
+A design review foresaw it, and two testers showed it. All were models.
 
 **How it showed.** After a burst of writes, or behind a slow front, readers reported honest homes as `Withheld`, and stayed direct for ten minutes.
 
